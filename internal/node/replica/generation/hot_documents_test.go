@@ -223,13 +223,17 @@ func TestWorkerIndexesLongTextsWhileTheRoundWaitsForALargeOne(t *testing.T) {
 	f.applyOperation(storetest.NewPut(org, "attachment", 1, strings.Repeat(" ", maxInlineRoundBytes), nil))
 	r, _ := o.planRound()
 	for i := range maxOvertakingTaskCount + 1 {
-		f.applyOperation(storetest.NewPut(org, fmt.Sprint("after", i), 1, strings.Repeat(" ", MinSlowTextBytes<<i), nil))
+		f.applyOperation(storetest.NewPut(org, fmt.Sprint("after", i), 1, strings.Repeat(" ", MinSlowTextBytes+i), nil))
 	}
 	ordinals := append(o.subscription.ListPendingOrdinals(10), r.missing...)
+	f.applyOperation(storetest.NewPut(org, "later attachment", 1, strings.Repeat(" ", maxInlineRoundBytes), nil))
 	require.Eventually(t, func() bool {
 		f.indexer.maintainIndexes()
 		view := o.org.GetView()
 		missing := slices.DeleteFunc(slices.Clone(ordinals), func(ordinal catalog.Ordinal) bool { return !o.isMissing(ordinal, view.GetDocument(ordinal).Entry) })
 		return slices.Equal(missing, r.missing[1:])
 	}, testTimeout, 10*time.Millisecond)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	require.Len(t, r.overtakingTexts, len(ordinals)-1, "neither attachment overtakes")
 }

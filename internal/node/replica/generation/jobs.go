@@ -18,7 +18,7 @@ func (ix *Index) submitJob(submitted job) {
 // selectQueue keeps the backlog of one generation from delaying the rounds of another.
 func (ix *Index) selectQueue(submitted job) (class jobClass, flow string) {
 	settings := ix.GetSettings()
-	// The flow of a round or a task is its organization, except after a split.
+	// The flow of a round or a task is its organization, except after a split and for an overtaking task.
 	isReady := settings.IsReadyFor(submitted.flow) || settings.Ready && submitted.flow == ix.files.directory
 	switch {
 	case !isReady && submitted.class == roundClass:

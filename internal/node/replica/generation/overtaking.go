@@ -9,6 +9,7 @@ import (
 
 // No query can index a long text. While its organization's round waits for a large text, a worker therefore indexes it ahead of
 // its own round, as a query does for shorter ones. maxOvertakingTaskCount bounds these tasks for one organization.
+// Another large text does not overtake, since it would keep the workers from the shorter ones.
 const maxOvertakingTaskCount = 4
 
 // startOvertakingTasks runs only on the maintenance goroutine.
@@ -32,9 +33,10 @@ func (o *orgIndex) overtakeRound(large *round) {
 			continue
 		}
 		entry := view.GetDocument(ordinal).Entry
-		if entry.TextBytes >= MinSlowTextBytes && o.claimOvertakingTask(large, ordinal, entry) {
+		if entry.TextBytes >= MinSlowTextBytes && !IsLargeText(entry.TextBytes) && o.claimOvertakingTask(large, ordinal, entry) {
 			planned := task{ordinals: []catalog.Ordinal{ordinal}, textCount: 1, bytes: int(getCost(entry)), needsWorker: true}
-			o.owner.submitJob(job{taskClass, o.org.Name, int64(planned.bytes), func() { o.runOvertakingTask(large, planned) }})
+			// In its organization's flow, the job would queue behind the round's other tasks.
+			o.owner.submitJob(job{taskClass, o.owner.files.directory, int64(planned.bytes), func() { o.runOvertakingTask(large, planned) }})
 		}
 	}
 }
