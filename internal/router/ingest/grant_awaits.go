@@ -4,16 +4,20 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 )
+
+const maxReadRetryDelay = 500 * time.Millisecond
 
 // storedContent is what a document's registers say about an edit.
 type storedContent struct {
@@ -54,12 +58,10 @@ func (s storedContent) mayConflict(line *Line) bool {
 	}
 }
 
-// setGrantAwaits sets what a grant in a later request must await for each withheld edit of lines. That is the next
+// SetGrantAwaits sets what a grant in a later request must await for each withheld edit of lines. That is the next
 // version if the edit reuses a stored one, or if its partition does not answer. Each partition costs at most one timeout.
-func (r *Request) setGrantAwaits(ctx context.Context, lines []*Line) {
-	if r.bulk == nil {
-		return
-	}
+// Its reads can take seconds, so it must follow all writes of the bulk request.
+func (r *Request) SetGrantAwaits(ctx context.Context, lines []*Line) {
 	ctx, cancel := context.WithDeadline(ctx, r.bulk.EditDeadline)
 	defer cancel()
 	var reads errgroup.Group
@@ -83,8 +85,6 @@ func (r *Request) setGrantAwaits(ctx context.Context, lines []*Line) {
 }
 
 func (r *Request) readReplacedContent(ctx context.Context, edit *pb.Operation) (_ storedContent, isKnown bool) {
-	ctx, cancel := context.WithTimeout(ctx, r.bulk.Record/2)
-	defer cancel()
 	current, err := r.writer.config.WaitForMap(ctx)
 	if err != nil {
 		return storedContent{}, false
@@ -97,9 +97,15 @@ func (r *Request) readReplacedContent(ctx context.Context, edit *pb.Operation) (
 	if _, hasFailed := r.unreadablePartitions.Load(partition); hasFailed {
 		return storedContent{}, false
 	}
-	stored, err := r.writer.readContent(ctx, partition, edit.Org, edit.Id, edit.Version)
-	if err != nil && (ctx.Err() != nil || apierror.HasCode(err, apierror.Unavailable)) {
-		r.unreadablePartitions.Store(partition, nil)
+	// A node refuses the reads of large texts while it holds other replies.
+	for delay := overloadRetryDelay; ; delay = min(2*delay, maxReadRetryDelay) {
+		readContext, cancel := context.WithTimeout(ctx, r.bulk.Record/2)
+		stored, err := r.writer.readContent(readContext, partition, edit.Org, edit.Id, edit.Version)
+		if err != nil && (readContext.Err() != nil || apierror.HasCode(err, apierror.Unavailable)) {
+			r.unreadablePartitions.Store(partition, nil)
+		}
+		if cancel(); !apierror.HasCode(err, apierror.Overloaded) || !ctxtime.TrySleep(ctx, delay) {
+			return stored, err == nil
+		}
 	}
-	return stored, err == nil
 }

@@ -492,7 +492,9 @@ func TestGrantAwaitsTheNextVersionIfAWithheldEditReusesAStoredOne(t *testing.T) 
 	cluster.registers.applyOperation(t, newEdit(7, "", "b"))
 	getAwaitedEdit := func(writer *Writer, edit *pb.Operation) api.AwaitedEdit {
 		lines := newLines(setInvalid(newAddition(wholeOrg, 1)), edit)
-		writeLines(t, startUnlimitedBulk(writer), lines)
+		request := startUnlimitedBulk(writer)
+		writeLines(t, request, lines)
+		request.SetGrantAwaits(t.Context(), lines)
 		return *lines[1].GrantAwaits
 	}
 	for edit, expected := range map[*pb.Operation]api.AwaitedEdit{
@@ -507,6 +509,11 @@ func TestGrantAwaitsTheNextVersionIfAWithheldEditReusesAStoredOne(t *testing.T) 
 		return storedContent{}, errUnavailable
 	}
 	require.Equal(t, api.AwaitedEdit{Version: 9}, getAwaitedEdit(writer, newEdit(8, "redacted", "c")), "without the stored version")
+	writer.readContent = func(context.Context, keyspace.PartitionID, string, string, int64) (storedContent, error) {
+		writer.readContent = cluster.readContent
+		return storedContent{}, errOverloaded
+	}
+	require.Equal(t, api.AwaitedEdit{Version: 8}, getAwaitedEdit(writer, newEdit(8, "redacted", "c")), "after a refused read")
 }
 
 func TestRouterWithAnOutdatedMapWritesByTheRulesOfThePartition(t *testing.T) {
@@ -535,7 +542,7 @@ func TestPermissionChangesJoinTheRecordOfALargePut(t *testing.T) {
 }
 
 func TestPutPassesAFailureOfAnUnknownDocumentUnlessItReplacesOneRegister(t *testing.T) {
-	for versions, expected := range map[[2]int64]string{{7, 1}: "duplicate", {10, 2}: "applied", {7, 2}: "withheld", {8, 2}: "withheld", {10, 1}: "withheld"} {
+	for versions, expected := range map[[2]int64]string{{7, 1}: "duplicate", {10, 2}: "applied", {7, 2}: "withheld", {8, 1}: "withheld", {8, 2}: "withheld", {10, 1}: "withheld"} {
 		for variant := range 4 {
 			cluster := newSimulatedCluster(t)
 			cluster.configuration.ClusterVersion = uint32(1 + variant%2)
@@ -547,7 +554,22 @@ func TestPutPassesAFailureOfAnUnknownDocumentUnlessItReplacesOneRegister(t *test
 				operations = nil
 			}
 			lines := newLines(append(operations, setInvalid(newPut(wholeOrg, "", 10, nil)), newPut(wholeOrg, "d", versions[0], &pb.ACL{Version: versions[1]}))...)
-			require.Equal(t, expected, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines)[len(lines)-1], "versions %v, variant %d", versions, variant)
+			expectedCode := expected
+			if cluster.configuration.ClusterVersion == 1 && expected == "duplicate" {
+				expectedCode = "withheld"
+			}
+			require.Equal(t, expectedCode, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines)[len(lines)-1], "versions %v, variant %d", versions, variant)
+		}
+	}
+}
+
+func TestPutAfterAFailureOfAnUnknownDocumentPassesNoHigherVersion(t *testing.T) {
+	for _, earlier := range []*pb.Operation{newPut(wholeOrg, "d", 9, nil), newSetACL(wholeOrg, "d", 9), newPut(wholeOrg, "d", 9, &pb.ACL{Version: 1})} {
+		for version, expected := range map[int64]string{8: "withheld", 10: "applied"} {
+			cluster := newSimulatedCluster(t)
+			cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 7, &pb.ACL{Version: 1}))
+			lines := newLines(setInvalid(newPut(wholeOrg, "", 1, nil)), earlier, newPut(wholeOrg, "d", version, &pb.ACL{Version: version}))
+			require.Equal(t, []string{"invalid_request", "withheld", expected}, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines), "%v", earlier)
 		}
 	}
 }

@@ -83,8 +83,8 @@ func (r *Request) withholdConflictBetweenKinds(ctx context.Context, partition ke
 	return record, nil
 }
 
-// withholdPartialPuts decides the puts of record that have RequiresStoredValue, as record format 5 would. It withholds
-// one that raises only the version of its content or that of its ACL, or whose registers cannot be read.
+// withholdPartialPuts decides the puts of record that have RequiresStoredValue. It withholds one unless it is known to raise the
+// versions of both registers. No read has the text's own version, so a put that seems to raise neither may have a new text.
 func (r *Request) withholdPartialPuts(ctx context.Context, partition keyspace.PartitionID, record []step) []step {
 	isUndecided := func(s step) bool { return s.operation.Kind == kindPut && s.operation.RequiresStoredValue }
 	if !slices.ContainsFunc(record, isUndecided) {
@@ -112,7 +112,7 @@ func (r *Request) withholdPartialPuts(ctx context.Context, partition keyspace.Pa
 	for i := range record {
 		s, earlier := &record[i], written[record[i].key]
 		if put := s.operation; isUndecided(*s) {
-			if stored[i] != nil && (put.Version > max(stored[i].content, earlier.content)) == (put.Acl.Version > max(stored[i].acl, earlier.acl)) {
+			if stored[i] != nil && put.Version > max(stored[i].content, earlier.content) && put.Acl.Version > max(stored[i].acl, earlier.acl) {
 				s.operation = s.line.Operation
 			} else {
 				s.operation = document.BuildWithheldACL(put)

@@ -3,6 +3,7 @@ package ingest
 import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/withholding"
 )
@@ -15,6 +16,32 @@ func (r *Request) AddInvalidLine(scope withholding.Scope, lineNumber int) {
 // GetError is not nil if the whole request must be repeated: a line that follows a failed one has not been able to revoke. With 424,
 // a client would drop that line, and with 429 or 503, it would repeat it without the failed one.
 func (r *Request) GetError() error { return r.err }
+
+// highestVersions are those of a document's lines up to lineNumber.
+type highestVersions struct {
+	content, acl int64
+	lineNumber   int
+}
+
+// withholdOlderPuts takes the steps of a window in order, before they are written. After a failure of an unknown document, any line
+// may be withheld, so a put with an ACL passes no line of its document that has a higher version.
+func (f *failureTracker) withholdOlderPuts(steps []step) {
+	for _, s := range steps {
+		line := document.DescribeLine(s.operation, s.line.Number)
+		if line.Kind != withholding.PutWithACL && line.Kind != withholding.DocumentLine || !f.failedLines.FollowsUnknownDocument(line) {
+			continue
+		}
+		highest := f.highestVersions[s.key]
+		if line.Kind == withholding.PutWithACL && (s.operation.Version < highest.content || s.operation.Acl.Version < highest.acl) {
+			failure, _ := document.DescribeFailure(s.operation, highest.lineNumber, nil)
+			f.failedLines.AddFailure(failure)
+		}
+		if f.highestVersions == nil {
+			f.highestVersions = map[keyspace.Key]highestVersions{}
+		}
+		f.highestVersions[s.key] = highestVersions{max(highest.content, s.operation.Version), max(highest.acl, s.operation.Acl.GetVersion()), s.line.Number}
+	}
+}
 
 // restrictStep returns what remains of s after the failed lines, which can be nothing. It requires mutex.
 func (f *failureTracker) restrictStep(s step) (_ step, mustWrite bool) {
