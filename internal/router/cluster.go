@@ -46,7 +46,7 @@ func (s *server) handleReadiness(ctx context.Context, x *exchange) (response, er
 	if current.Encoded.DeliveredConfiguration == nil {
 		return response{}, apierror.New(apierror.Unavailable, "the partitions are not initialized yet")
 	}
-	if err := s.authorizer.WaitForPartition(ctx); err != nil {
+	if err := s.authorizer.CheckReadiness(ctx); err != nil {
 		return response{}, err
 	}
 	return response{body: map[string]string{"status": "ready", "cluster_id": fmt.Sprintf("%016x", current.Encoded.ClusterId), "history_id": current.FormatHistoryID()}}, nil

@@ -108,6 +108,8 @@ type congestionDetector struct {
 	lateLead    atomic.Int32
 	// promptTime is up to promptTimeResolution before the last prompt round trip.
 	lateTime, promptTime atomic.Pointer[time.Time]
+	// firstLateTime starts the series of late round trips that ends at lateTime.
+	firstLateTime atomic.Pointer[time.Time]
 }
 
 func (c *congestionDetector) isLate(roundTrip time.Duration) bool {
@@ -125,7 +127,11 @@ func (c *congestionDetector) recordRoundTrip(roundTrip time.Duration) {
 	c.sampleTimes[index].Store(int64(time.Since(processStartTime)))
 	lead := c.lateLead.Load()
 	if c.isLate(roundTrip) {
-		c.lateTime.Store(new(time.Now()))
+		now := time.Now()
+		if lead == 0 || now.Sub(*c.lateTime.Load()) > maxSampleAge {
+			c.firstLateTime.Store(&now)
+		}
+		c.lateTime.Store(&now)
 		c.lateLead.Store(min(lead+1, maxCongestionLead))
 		return
 	}
@@ -149,7 +155,9 @@ func (d *Dispatcher) getCongestionDelay() time.Duration {
 		return 0
 	}
 	shortest, median := d.congestion.summarizeRoundTrips(maxSampleAge)
-	return min(congestionDelayFactor*(median-shortest), maxCongestionDelay)
+	// The late round trips of a pause all end together, and show no lasting queue.
+	lateDuration := max(d.congestion.lateTime.Load().Sub(*d.congestion.firstLateTime.Load()), 0)
+	return min(congestionDelayFactor*(median-shortest), 2*lateDuration, maxCongestionDelay)
 }
 
 // GetMedianRoundTrip returns the median of the last round trips to any nodes, without the time for work.

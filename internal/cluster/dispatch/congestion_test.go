@@ -62,6 +62,22 @@ func TestWaitingForCongestedNodesAddsFewCalls(t *testing.T) {
 	})
 }
 
+// recordLateRoundTrips records growing round trips, which end interval apart.
+func (f *fixture) recordLateRoundTrips(interval time.Duration) {
+	for i := range time.Duration(maxCongestionLead) {
+		time.Sleep(interval)
+		f.congestion.recordRoundTrip(i * probeInterval)
+	}
+}
+
+func TestEndedPauseCausesNoDelay(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.recordLateRoundTrips(0)
+		require.True(t, f.IsCongested())
+		require.Zero(t, f.getCongestionDelay())
+	})
+}
+
 // timerCounter counts the timers of a call, each of which looks up its wait limit.
 type timerCounter struct {
 	context.Context
@@ -82,9 +98,7 @@ func TestCallsThatWaitForCongestedNodesSeldomWake(t *testing.T) {
 			for _, node := range f.nodes {
 				node.roundTripDelay.Store(int64(2 * probeInterval))
 			}
-			for i := range time.Duration(maxCongestionLead) {
-				f.congestion.recordRoundTrip(i * probeInterval)
-			}
+			f.recordLateRoundTrips(probeInterval)
 			ctx := &timerCounter{Context: t.Context()}
 			call := func(ctx context.Context, _ pb.DataClient) (bool, error) {
 				return ctxtime.TrySleep(ctx, workDuration), nil
@@ -116,9 +130,7 @@ func TestRoundTripFromBeforeASlowNetworkCausesNoDelay(t *testing.T) {
 func TestCongestedNodeAnswersItsProbe(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.nodes[1].roundTripDelay.Store(int64(2 * probeInterval))
-		for i := range time.Duration(maxCongestionLead) {
-			f.congestion.recordRoundTrip(i * probeInterval)
-		}
+		f.recordLateRoundTrips(probeInterval)
 		f.measureRoundTrip(f.getMap().Nodes[0])
 		require.False(t, f.getPeer(1).suspected.Load())
 	})

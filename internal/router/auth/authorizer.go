@@ -186,7 +186,16 @@ func (a *Authorizer) waitForMapOfToken(ctx context.Context, claims *pb.TokenClai
 
 // WaitForPartition returns nil if the router has lately reached a partition, or does so within a moment.
 func (a *Authorizer) WaitForPartition(ctx context.Context) error {
-	if !a.Lease.WaitUntilValid(ctx, a.getRegistryTimeout()) {
+	return a.waitForLease(ctx, a.getRegistryTimeout())
+}
+
+// CheckReadiness is WaitForPartition without the time for slow round trips. It fails within 5 s of the last contact with a partition.
+func (a *Authorizer) CheckReadiness(ctx context.Context) error {
+	return a.waitForLease(ctx, minRegistryTimeout)
+}
+
+func (a *Authorizer) waitForLease(ctx context.Context, timeout time.Duration) error {
+	if !a.Lease.WaitUntilValid(ctx, timeout) {
 		return a.AddRefusalCause(errNoPartition)
 	}
 	return nil
