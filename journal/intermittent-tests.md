@@ -40,3 +40,12 @@ After these changes the whole suite ran four times on 32 cores, and passed each 
 
 Sixteen seeds at a time, beside the whole suite and other fault runs, took the load average of 32 cores to 750. Sixteen runs timed out, several with leaderless groups.
 Four at a time, at a load average of up to 180, all seeds had passed three times. CI gives each run four cores. Whether 6ac343d keeps its leaders under such starvation was not measured.
+
+## From repeated runs on 6 shared cores
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `TestTokensWorkWithoutTheControlGroup` | The product: [only two nodes had a new token](bugs/new_token_lost_with_control_majority.md). | The test forces that window. |
+| `TestErasureHasSpaceAfterPermissionChangesHaveFilledRestartedDisks` | After the restart, the replay indexed a put before the empty scan was recorded as written. Its segment did not fit, so the replica stayed `indexing`, as it may on a full disk. Delaying that record by 0.7 s reproduced it. | The setup accepts that state. With the delay, 5 of 5 runs pass. |
+| The tests on the archives' ports | Two runs with different `TMPDIR` values took different lock files, and bound the same port. | The lock is a UDP port. |
+| `client_bulk_times_out_before_router` | Its 300,001 records take 146 s on idle cores. At a load average of 80 or more, 69 to 79% were written in its 250 s, also by e21d79ad. | The limit stays. A call that it ends after the router's answer is a missed trigger, which the runner repeats once on a quiet machine, where it must pass. The client from before the fix gets no answer, and still fails. |

@@ -2,6 +2,7 @@
 
 The request is a split organization's change log of 26 MiB, in which ACLs and memberships alternate, and ends with a revocation. The client
 abandons each attempt after 60 s, before the router's own deadline of 97 s, and starts again at line 1. The call gets 250 s.
+If that ends it after the router has answered, the machine was too slow, and the case counts as a missed trigger.
 --control sets WithAttemptTimeout to 5 minutes, so that the client receives the items with 429 and repeats only those.
 """
 import subprocess
@@ -35,7 +36,7 @@ func main() {
 	ctx, cancel := context.WithTimeout(context.Background(), 250*time.Second)
 	defer cancel()
 	response, err := client.New([]string{os.Args[1]}, os.Args[2], options...).WriteBulk(ctx, operations)
-	fmt.Println("error:", err, "has_failed_items:", err == nil && response.Errors)
+	fmt.Println("error:", err, "has_failed_items:", err == nil && response.Errors, "has_expired:", ctx.Err() != nil)
 }
 """
 
@@ -45,9 +46,12 @@ def run_scenario(is_control: bool) -> tuple[int, int]:
         program_path = build_program(cluster.directory, PROGRAM)
         cluster.put_document("secret", 1, "A ticket")
         log_event("starting WriteBulk")
-        log_event(subprocess.check_output([program_path, "http://" + cluster.routers[0].get_flag("--listen"), cluster.token, str(is_control)], text=True))
+        output = subprocess.check_output([program_path, "http://" + cluster.routers[0].get_flag("--listen"), cluster.token, str(is_control)], text=True)
+        log_event(output)
         written_count = sum(cluster.send_request("GET", f"/v1/orgs/acme/documents/t-{index}/acl")[0] == 200 for index in range(0, 150_000, 1500))
         log_event(f"written_percent={written_count}")
+        # With the bug, the client receives no response at all.
+        assert "has_failed_items: true has_expired: true" not in output, "the router has answered, but this machine is too slow for the rest in 250 s"
         return 404, cluster.send_request("GET", "/v1/orgs/acme/documents/secret?user=ann")[0]
 
 
