@@ -21,6 +21,7 @@ are those of the commit and machine that an entry describes.
 | [One load controller](load-controller.md) | How does background work share the disk, the network and the cores with requests? |
 | [Runs on nine machines](medium-runs.md) | How fast is the main job on separate machines, and what breaks its guards? |
 | [Rebuild roofline](rebuild-roofline.md) | Where does a rebuild's time go, and why are its targets missed? |
+| [Time breakdown](time-breakdown.md) | How far is each phase of the main job from its limit, and what do the nodes do meanwhile? |
 | [Cutover](cutover.md) | How do the gate, the route and the rollback work? |
 | [Staged rollout](staged-rollout.md) | Who decides an organization's generation, and what does a rollback undo? |
 | [Required preconditions](required-preconditions.md) | How can a late control request never undo a later one? |

@@ -64,3 +64,20 @@ With the same flags.
 | Revocation p99 during the load, ms | 132; 134; 1,376 | 299; 163; 137 |
 
 No run had a violation. The last run of 3ab4a7eb broke the guard for revocations during the load. The live load took 2 to 9% more cores in each pair.
+
+## At 6dcd72e0
+
+With the same flags and 12 nodes, sampled by [`time_breakdown.py`](time-breakdown.md).
+
+| Figure | 5489277e | 6dcd72e0 |
+| --- | --- | --- |
+| Time that the virtual CPUs waited for their host, s | 34; 9; 8 | 48; 9; 1 |
+| Rebuild rate, MB/s per core | 26.8; 29.7; 35.5 | 27.8; 34.5; 35.2 |
+| Bulk load, s | 108; 110; 110 | 111; 100; 99 |
+| Cores for the live load, one generation | 6.9; 7.1; 6.4 | 7.7; 7.1; 6.4 |
+| Cores of the routers during the build | 1.4; 1.4; 1.3 | **2.2; 2.0; 2.1** |
+| Query p99 in the worst 10 s, ms | 53; 27; 22 | 26; 28; 30 |
+| Revocation p99, ms | 53; 175; 72 | 77; 47; 55 |
+| CPU time of the whole run, s | 2,679; 2,416; 2,309 | 2,570; 2,353; 2,222 |
+
+No run had a violation or broke a guard. The routers take half as much again during a build, in every pair. The cause is unknown. The other ranges overlap.

@@ -27,6 +27,14 @@ The scripts are in `checks/known_bugs`. Ranks: 1 loses data or leaks; 2 is a wro
 | Restores after a recovery, the audit log | 09fd9f92 | 11 | Kills, pauses, old disks, full tmpfs and ext4 | 2, 0, 0, 1 | Three variants probably missed their trigger. |
 | A restore's route, with a recorded history | a53d36e8 | 13 | 102, 201, 203, 204: controller faults, lost majorities, rotations, a finalization; 28 restores | 0, 0, 1, 2 | No loss or leak. Seed 204 had seven late 503s of the feed. |
 | The last fixes of restores | 4be6b5f9 | 8 | 39 runs: killed or paused nodes, mixed releases, recoveries | 0, 0, 1, 0 | Nine runs sent an invalid parameter. |
+| Core, with a recorded history | e21d79ad | 55 | 1, 11 to 29, 40; 1.1 million events and 1,000 faults: kills, pauses, cuts, power losses, full and old disks, drains, splits, upgrades, downgrades; clock steps in the build with faults | 1, 2, 1, 2 | No lost write. Four runs failed, on two finds or on errors of the checker. It detected 106 kinds of changed record and seven planted bugs; an eighth blocked `init`, and two that no longer applied were removed. |
+| Clients and connectors, with a recorded history | e21d79ad | 45 | 1 to 7, 9: kills, pauses, lost majorities, splits, low disks; 38,000 short imports; 121 file variants | 4, 0, 0, 0 | Seeds 4 to 7 had errors of the checker, and 7 was not repeated. |
+| Operator's tools | e21d79ad | 41 | 1 to 8, 11, 21, 22, 31, 32: kills, pauses, reboots, drains, rotations, upgrades, a faulty S3; 18 recoveries | 1, 1, 1, 2 | Two errors of the harness. |
+| The audit log, tokens and finalization | 61e086cf | 10 | 16 rounds with a paused or killed node; 400 seeds of forwarded feeds | 0, 0, 0, 1 | New nodes refuse an earlier client behind a router of e21d79ad, which was never released. Three of four differences at version 1 were not inspected. |
+| Restores and reserved chunks | e5a11684 | 10 | 19 recoveries; five runs on MinIO and directories | 1, 0, 0, 1 | One error of the harness. Two byte scans could not read compressed chunks. |
+| Indexing, rollbacks and OpenSearch | e5a11684 | 16 | 2, 3, 77: restarts, cuts, pauses, mixed releases; 2,500 queries | 2, 1, 1, 0 | Five errors of the harness or missed triggers. |
+| Elections and congestion, with a recorded history | The three commits up to 904a4051 | 15 | 701 to 704: pauses, cuts, losses, disk faults, five replicas, mixed releases | 0, 0, 0, 2 | No loss or leak. With one slow and one paused node, searches took 2.3 to 3 s in 4 of 14 rounds. |
+| Bulk requests and transfers | The four commits up to 780c8d82 | 15 | 1, 2, 5, 6, 71, 72: 8,000 trials at both cluster versions, without faults of nodes | 2, 2, 0, 1 | One control did not finish, and got a faster link. |
 
 Every test of a fix found a regression or a gap in it.
 
@@ -44,7 +52,10 @@ The testers compared each changed script and test with its original, except the 
 | `backup_after_recover_uses_lost_base`, `erase_succeeds_in_unmounted_directory`, a lag assertion of shared indexes | Restored. |
 | `TestUnavailablePartitionGetsOneRecordAndBlocksNoOtherOrg`, two cases of deferred edits | Restored with the strict order. |
 | `full_log_disk_loses_urgent_audit_entry` | It no longer fills the disk by appending to the router's own log, which takes the reserve. The original still fails. |
+| The setup of `TestErasureHasSpaceAfterPermissionChangesHaveFilledRestartedDisks` | It requires leaders and three replicas again, and accepts only the state `indexing` in addition. |
+| `late_chunk_keeps_erased_data` passed on 5489277e | It reads the storage again, instead of trusting `verify`. |
+| The control of `full_log_disk_loses_audit_entry_of_read` | Its assertion is in the control of `full_log_disk_loses_audit_entry_of_refusal`. |
 
 ## Not covered
 
-Steps of the wall clock on an unchanged binary, imports and the Go client in a recorded history, read rounds and term jumps with targeted faults, Amazon S3, NFS and Kubernetes.
+Steps of the wall clock in a recorded history of an unchanged binary, read rounds and term jumps with targeted faults, Amazon S3, NFS and Kubernetes.
