@@ -1,7 +1,7 @@
 # Where the main job's time goes
 
 **This is 3% of the full size:** 1.5 million documents and 10.1 GB of text, where the test corpus has 50 million and 338 GB. No cluster of machines was available,
-and one machine's disk holds little more. Twelve nodes and two routers shared 24 cores and one disk of an AMD EPYC virtual machine that ran nothing else, so the network was loopback.
+and `standard` is the largest profile of full-length documents for one machine. Twelve nodes and two routers shared 24 cores and one disk of an AMD EPYC virtual machine that ran nothing else, so the network was loopback.
 [The last run at full size](large-runs.md) is of a much earlier commit.
 
     benchmarks/time_breakdown.py --profile standard --nodes 12 --warm-up 20s --serve 6s
