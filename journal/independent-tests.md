@@ -55,6 +55,8 @@ The testers compared each changed script and test with its original, except the 
 | The setup of `TestErasureHasSpaceAfterPermissionChangesHaveFilledRestartedDisks` | It requires leaders and three replicas again, and accepts only the state `indexing` in addition. |
 | `late_chunk_keeps_erased_data` passed on 5489277e | It reads the storage again, instead of trusting `verify`. |
 | The control of `full_log_disk_loses_audit_entry_of_read` | Its assertion is in the control of `full_log_disk_loses_audit_entry_of_refusal`. |
+| `simulation`'s request model accepts a needless closure by a withheld put with an ACL | Not restored yet. |
+| The router's tests apparently no longer cover a failed read of an ACL at cluster version 1 | Not restored yet. |
 
 ## Not covered
 
