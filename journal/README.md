@@ -120,6 +120,7 @@ are those of the commit and machine that an entry describes.
 | [Message counts](message-counts.md) | Which frames of an edit could go, and do links beat gRPC? |
 | [Fence ranges](fence-ranges.md) | Which versions does a repair fence? |
 | [Adopted memberships](adopted-memberships.md) | Whose replies count in a membership that is ahead of the log? |
+| [Last intact text](last-intact-text.md) | Why does a returning volume still delete the last intact copy of a text? |
 | [Limits of replication](replication-limits.md) | Which suspected losses are no bugs, and which have no fix? |
 | [Interrupted transfers](interrupted-transfers.md) | Why does a slow snapshot never complete beside erasures? |
 | [Interrupted transfers](interrupted-transfers.md) | Can a slow snapshot transfer complete while organizations are erased? |

@@ -35,6 +35,7 @@ The scripts are in `checks/known_bugs`. Ranks: 1 loses data or leaks; 2 is a wro
 | Indexing, rollbacks and OpenSearch | e5a11684 | 16 | 2, 3, 77: restarts, cuts, pauses, mixed releases; 2,500 queries | 2, 1, 1, 0 | Five errors of the harness or missed triggers. |
 | Elections and congestion, with a recorded history | The three commits up to 904a4051 | 15 | 701 to 704: pauses, cuts, losses, disk faults, five replicas, mixed releases | 0, 0, 0, 2 | No loss or leak. With one slow and one paused node, searches took 2.3 to 3 s in 4 of 14 rounds. |
 | Bulk requests and transfers | The four commits up to 780c8d82 | 15 | 1, 2, 5, 6, 71, 72: 8,000 trials at both cluster versions, without faults of nodes | 2, 2, 0, 1 | One control did not finish, and got a faster link. |
+| Later fixes of restores, indexing and OpenSearch | 855c6ec5 | 9 | 1, 101 to 103: triple recoveries, nine planned moves, replaced disks, splits, erasures | 1, 0, 1, 0 | One gate failed on an overloaded machine, and one request of the harness was invalid. |
 
 Every test of a fix found a regression or a gap in it.
 
@@ -55,6 +56,7 @@ The testers compared each changed script and test with its original, except the 
 | The setup of `TestErasureHasSpaceAfterPermissionChangesHaveFilledRestartedDisks` | It requires leaders and three replicas again, and accepts only the state `indexing` in addition. |
 | `late_chunk_keeps_erased_data` passed on 5489277e | It reads the storage again, instead of trusting `verify`. |
 | The control of `full_log_disk_loses_audit_entry_of_read` | Its assertion is in the control of `full_log_disk_loses_audit_entry_of_refusal`. |
+| `TestWorkerIndexesLongTextsWhileTheRoundWaitsForALargeOne`, `TestHugeTokenIsReservedBeforeItsAnalysis` | They cover texts of up to 1 MiB, and each large reservation, again. |
 | `simulation`'s request model accepts a needless closure by a withheld put with an ACL | Not restored yet. |
 | The router's tests apparently no longer cover a failed read of an ACL at cluster version 1 | Not restored yet. |
 

@@ -143,21 +143,28 @@ func TestHugeTokenIsReservedBeforeItsAnalysis(t *testing.T) {
 	query, expected := parseFoldingQuery(t, "ticket"), errors.New("no memory")
 	for _, start := range []string{"ticket ", "ticket" + generateSerialNumbers(40_000) + " "} {
 		title := []byte(start + strings.Repeat("\ufdfa", 500_000))
-		var reservedBytes int64
+		largeReservationCount := 0
 		highlights, err := query.HighlightTitle(title, document.PlainText, TextBudget{ReserveMemory: func(byteCount int64) error {
-			reservedBytes = byteCount
+			if byteCount > 40<<20 {
+				largeReservationCount++
+			}
 			return nil
 		}})
 		require.NoError(t, err)
 		require.Equal(t, [][2]int{{0, 6}}, highlights)
-		require.Greater(t, reservedBytes, int64(40<<20))
-		_, err = query.HighlightTitle(title, document.PlainText, TextBudget{ReserveMemory: func(byteCount int64) error {
-			if byteCount > 40<<20 {
-				return expected
-			}
-			return nil
-		}})
-		require.ErrorIs(t, err, expected)
+		require.Positive(t, largeReservationCount)
+		for refusedIndex := range largeReservationCount {
+			index := -1
+			_, err = query.HighlightTitle(title, document.PlainText, TextBudget{ReserveMemory: func(byteCount int64) error {
+				if byteCount > 40<<20 {
+					if index++; index == refusedIndex {
+						return expected
+					}
+				}
+				return nil
+			}})
+			require.ErrorIs(t, err, expected)
+		}
 	}
 }
 

@@ -564,7 +564,9 @@ func TestPutPassesAFailureOfAnUnknownDocumentUnlessItReplacesOneRegister(t *test
 }
 
 func TestPutAfterAFailureOfAnUnknownDocumentPassesNoHigherVersion(t *testing.T) {
-	for _, earlier := range []*pb.Operation{newPut(wholeOrg, "d", 9, nil), newSetACL(wholeOrg, "d", 9), newPut(wholeOrg, "d", 9, &pb.ACL{Version: 1})} {
+	awaitingText, awaitingAttributes := newSetACL(wholeOrg, "d", 2), newSetACL(wholeOrg, "d", 2)
+	awaitingText.AwaitedVersion, awaitingAttributes.AwaitedAttributesVersion = 9, 9
+	for _, earlier := range []*pb.Operation{newPut(wholeOrg, "d", 9, nil), newSetACL(wholeOrg, "d", 9), newPut(wholeOrg, "d", 9, &pb.ACL{Version: 1}), awaitingText, awaitingAttributes} {
 		for version, expected := range map[int64]string{8: "withheld", 10: "applied"} {
 			cluster := newSimulatedCluster(t)
 			cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 7, &pb.ACL{Version: 1}))

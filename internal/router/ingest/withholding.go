@@ -24,7 +24,7 @@ type highestVersions struct {
 }
 
 // withholdOlderPuts takes the steps of a window in order, before they are written. After a failure of an unknown document, any line
-// may be withheld, so a put with an ACL passes no line of its document that has a higher version.
+// may be withheld, so a put with an ACL passes no line of its document that has or awaits a higher version.
 func (f *failureTracker) withholdOlderPuts(steps []step) {
 	for _, s := range steps {
 		line := document.DescribeLine(s.operation, s.line.Number)
@@ -39,7 +39,8 @@ func (f *failureTracker) withholdOlderPuts(steps []step) {
 		if f.highestVersions == nil {
 			f.highestVersions = map[keyspace.Key]highestVersions{}
 		}
-		f.highestVersions[s.key] = highestVersions{max(highest.content, s.operation.Version), max(highest.acl, s.operation.Acl.GetVersion()), s.line.Number}
+		content := max(highest.content, s.operation.Version, s.operation.AwaitedVersion, s.operation.AwaitedAttributesVersion)
+		f.highestVersions[s.key] = highestVersions{content, max(highest.acl, s.operation.Acl.GetVersion()), s.line.Number}
 	}
 }
 

@@ -78,17 +78,18 @@ func (h *flatHit) addDenials(deny rule, indexedList jsontext.Value) error {
 	return nil
 }
 
-// The standard analyzer does not divide a value that matches both of these. It keeps a period or a colon between two letters,
-// and divides at other scripts, such as Han, Kana and Thai.
+// The standard analyzer does not divide a value that matches all of these. It keeps a period or a colon between two letters,
+// and divides at other scripts, such as Han, Kana and Thai. Its Unicode tables are older than Go's, so it also divides at recent letters and marks.
 var (
 	singleTerm        = regexp.MustCompile(`^(\pL\pM*([.:]\pL\pM*)*|[\p{Nd}_])*$`)
 	alphabeticScripts = regexp.MustCompile(`^[\p{Latin}\p{Greek}\p{Cyrillic}\p{Armenian}\p{Georgian}\p{Hebrew}\p{Arabic}\p{Devanagari}\p{Inherited}0-9_.:]*$`)
+	stableBlocks      = regexp.MustCompile(`^[\x{0000}-\x{086F}\x{0900}-\x{1AAF}\x{1E00}-\x{1FFF}]*$`)
 )
 
 // listLowercaseTerms returns the further terms that the standard analyzer derives from principals. It fails for one that it may divide.
 func listLowercaseTerms(path string, principals map[string]bool) (terms []jsontext.Value, _ error) {
 	for _, principal := range slices.Sorted(maps.Keys(principals)) {
-		if !singleTerm.MatchString(principal) || !alphabeticScripts.MatchString(principal) {
+		if !singleTerm.MatchString(principal) || !alphabeticScripts.MatchString(principal) || !stableBlocks.MatchString(principal) {
 			return nil, fmt.Errorf("the text field %s has %.80q, whose parts may deny several principals; map a keyword field such as %[1]s.keyword, or store one word in each element of an array", path, principal)
 		} else if term := strings.ToLower(principal); !principals[term] {
 			quoted, _ := jsontext.AppendQuote(nil, term) // singleTerm matches only valid UTF-8.

@@ -1,0 +1,30 @@
+"""After a line without an id, a put with an ACL must not expose a text below the awaited_version of an earlier, withheld set_acl.
+
+Line 1 concerns another document and lacks its id. Line 2 awaits version 9. Line 3 is version 8 with a newer ACL.
+With --control, line 1 is valid, and the document stays hidden until version 9.
+"""
+from typing import Any
+
+from bulk_line_support import SINGLE_NODE_FLAGS, build_acl, build_put, send_lines
+from local_cluster import run_case, start_cluster
+
+SECRET = "hunter2"
+
+
+def run_scenario(is_control: bool) -> tuple[bool, bool]:
+    lines: list[dict[str, Any]] = [
+        {"op": "put", "version": 1, "body": "Another ticket"} | ({"id": "t-1"} if is_control else {}),
+        {"op": "set_acl", "id": "t-17"} | build_acl(2, "group:customers", awaited_version=9),
+        build_put(8, f"The password is {SECRET}.", acl=build_acl(3, "everyone")),
+    ]
+    with start_cluster(*SINGLE_NODE_FLAGS) as cluster:
+        assert send_lines(cluster, "acme", [build_put(7, "A ticket", acl=build_acl(1, "group:agents"))]) == [200]
+        statuses = send_lines(cluster, "acme", lines)
+        response = cluster.send_request("GET", "/v1/orgs/acme/documents/t-17?user=eve")
+        print("statuses:", statuses, "read as eve:", response)
+        assert statuses[0] == (200 if is_control else 400)
+        return False, SECRET in str(response)
+
+
+if __name__ == "__main__":
+    run_case(run_scenario)
