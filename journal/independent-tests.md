@@ -36,6 +36,7 @@ The scripts are in `checks/known_bugs`. Ranks: 1 loses data or leaks; 2 is a wro
 | Elections and congestion, with a recorded history | The three commits up to 904a4051 | 15 | 701 to 704: pauses, cuts, losses, disk faults, five replicas, mixed releases | 0, 0, 0, 2 | No loss or leak. With one slow and one paused node, searches took 2.3 to 3 s in 4 of 14 rounds. |
 | Bulk requests and transfers | The four commits up to 780c8d82 | 15 | 1, 2, 5, 6, 71, 72: 8,000 trials at both cluster versions, without faults of nodes | 2, 2, 0, 1 | One control did not finish, and got a faster link. |
 | Later fixes of restores, indexing and OpenSearch | 855c6ec5 | 9 | 1, 101 to 103: triple recoveries, nine planned moves, replaced disks, splits, erasures | 1, 0, 1, 0 | One gate failed on an overloaded machine, and one request of the harness was invalid. |
+| Later fixes of bulk requests and congestion, with a recorded history | 855c6ec5 | 13 | 901 to 904: mixed releases and finalizations, backups, pauses, floods, power losses; 1,951 bulk histories | 2, 0, 0, 2 | All four seeds first failed, since the checker still exempted a put with an ACL from its document's failure. With today's rule, the same records have only two timing violations, on a router of 5489277e. |
 
 Every test of a fix found a regression or a gap in it.
 
@@ -57,6 +58,7 @@ The testers compared each changed script and test with its original, except the 
 | `late_chunk_keeps_erased_data` passed on 5489277e | It reads the storage again, instead of trusting `verify`. |
 | The control of `full_log_disk_loses_audit_entry_of_read` | Its assertion is in the control of `full_log_disk_loses_audit_entry_of_refusal`. |
 | `TestWorkerIndexesLongTextsWhileTheRoundWaitsForALargeOne`, `TestHugeTokenIsReservedBeforeItsAnalysis` | They cover texts of up to 1 MiB, and each large reservation, again. |
+| `client_bulk_times_out_before_router` | Kept. A call that expires after the router's answer counts as a missed trigger, and its one repetition must pass. The earlier client still fails. |
 | `simulation`'s request model accepts a needless closure by a withheld put with an ACL | Not restored yet. |
 | The router's tests apparently no longer cover a failed read of an ACL at cluster version 1 | Not restored yet. |
 
