@@ -49,3 +49,11 @@ Four at a time, at a load average of up to 180, all seeds had passed three times
 | `TestErasureHasSpaceAfterPermissionChangesHaveFilledRestartedDisks` | After the restart, the replay indexed a put before the empty scan was recorded as written. Its segment did not fit, so the replica stayed `indexing`, as it may on a full disk. Delaying that record by 0.7 s reproduced it. | The setup accepts that state. With the delay, 5 of 5 runs pass. |
 | The tests on the archives' ports | Two runs with different `TMPDIR` values took different lock files, and bound the same port. | The lock is a UDP port. |
 | `client_bulk_times_out_before_router` | Its 300,001 records take 146 s on idle cores. At a load average of 80 or more, 69 to 79% were written in its 250 s, also by e21d79ad. | The limit stays. A call that it ends after the router's answer is a missed trigger, which the runner repeats once on a quiet machine, where it must pass. The client from before the fix gets no answer, and still fails. |
+
+## On a VM with 35 to 60% of steal time
+
+The scripts of known bugs ran ten at a time on five such cores, and each was stopped with all its processes for 1 to 3 s, every 6 s on average.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `client_bulk_times_out_before_router` | It needs 142 of its 250 s on idle cores, so it cannot pass on cores of half the speed. | `TestDefaultClientFinishesBulkRequestThatReachesTheRoutersDeadline` sends 26 MiB with the default client, on a fake clock, to a stub that answers at the router's deadline. It fails without the fix. The script runs only by name. |

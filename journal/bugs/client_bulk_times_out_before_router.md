@@ -8,6 +8,6 @@
 
 **Fix** The default timeout of an attempt grows by 4 s for each MiB.
 
-**Test** `TestAttemptOutlastsTheRoutersTimeoutsForALargeBody`.
+**Test** `TestAttemptOutlastsTheRoutersTimeoutsForALargeBody`, `TestDefaultClientFinishesBulkRequestThatReachesTheRoutersDeadline`.
 
 **Cost** A silent router is noticed later during a large request.
