@@ -108,8 +108,8 @@ type congestionDetector struct {
 	lateLead    atomic.Int32
 	// promptTime is up to promptTimeResolution before the last prompt round trip.
 	lateTime, promptTime atomic.Pointer[time.Time]
-	// firstLateTime starts the series of late round trips that ends at lateTime.
-	firstLateTime atomic.Pointer[time.Time]
+	// lateDuration is the time for which a late round trip was under way, from the end of the first of a series until lateTime.
+	lateDuration atomic.Int64
 }
 
 func (c *congestionDetector) isLate(roundTrip time.Duration) bool {
@@ -129,7 +129,9 @@ func (c *congestionDetector) recordRoundTrip(roundTrip time.Duration) {
 	if c.isLate(roundTrip) {
 		now := time.Now()
 		if lead == 0 || now.Sub(*c.lateTime.Load()) > maxSampleAge {
-			c.firstLateTime.Store(&now)
+			c.lateDuration.Store(0)
+		} else {
+			c.lateDuration.Add(int64(min(max(now.Sub(*c.lateTime.Load()), 0), roundTrip)))
 		}
 		c.lateTime.Store(&now)
 		c.lateLead.Store(min(lead+1, maxCongestionLead))
@@ -156,7 +158,7 @@ func (d *Dispatcher) getCongestionDelay() time.Duration {
 	}
 	shortest, median := d.congestion.summarizeRoundTrips(maxSampleAge)
 	// The late round trips of a pause all end together, and show no lasting queue.
-	lateDuration := max(d.congestion.lateTime.Load().Sub(*d.congestion.firstLateTime.Load()), 0)
+	lateDuration := time.Duration(d.congestion.lateDuration.Load())
 	return min(congestionDelayFactor*(median-shortest), 2*lateDuration, maxCongestionDelay)
 }
 

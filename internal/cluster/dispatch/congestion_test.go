@@ -78,6 +78,20 @@ func TestEndedPauseCausesNoDelay(t *testing.T) {
 	})
 }
 
+func TestIdleTimeBetweenPausesAddsNoDelay(t *testing.T) {
+	const pauseDuration = 300 * time.Millisecond
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.congestion.recordRoundTrip(time.Millisecond)
+		for range 2 {
+			time.Sleep(time.Second + pauseDuration)
+			for divisor := range time.Duration(minCongestionLead - 1) {
+				f.congestion.recordRoundTrip(pauseDuration / (divisor + 1))
+			}
+		}
+		require.Equal(t, 2*pauseDuration, f.getCongestionDelay())
+	})
+}
+
 // timerCounter counts the timers of a call, each of which looks up its wait limit.
 type timerCounter struct {
 	context.Context
