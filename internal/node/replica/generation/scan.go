@@ -115,12 +115,13 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	if isServing && s.hadDirectory {
 		threshold = minServingBulkBytes
 	}
+	minCopyBytes := getTotalCost(ix.getSizeInScope()) / indexingToCopyCostRatio
 	if isServing {
-		threshold = max(threshold, getTotalCost(ix.getSizeInScope())/indexingToCopyCostRatio)
+		threshold = max(threshold, minCopyBytes)
 	}
 	var units []*unit
 	var peerIDs []unitID
-	if ix.countUnscannedBytes(views) >= threshold || isServing && !s.hadDirectory && getTotalCost(ix.getSizeInScope()) < minBulkBytes && hasUnreadableText(views) {
+	if unscannedBytes := ix.countUnscannedBytes(views); unscannedBytes >= threshold || isServing && unscannedBytes > minCopyBytes && hasUnreadableText(views) {
 		if s.hadDirectory && !isServing {
 			peerIDs = ix.waitForPeerUnits(ctx)
 		}
@@ -267,10 +268,13 @@ func (s *bulkScan) releaseUnits() {
 	clear(s.builders)
 }
 
-// hasUnreadableText reads every text of views. Only a copy of another replica's segments can index an unreadable one.
+// hasUnreadableText reads every text of views that the index lacks. Only a copy of another replica's segments can index an unreadable one.
 func hasUnreadableText(views map[*orgIndex]*catalog.View) bool {
 	for o, view := range views {
 		for ordinal := range view.GetOrdinalCount() {
+			if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp == 0 || !o.isMissing(ordinal, entry) {
+				continue
+			}
 			if _, err := o.readText(ordinal, view, func(builder.Text) error { return nil }); errors.Is(err, store.ErrTextUnreadable) {
 				return true
 			}
