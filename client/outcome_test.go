@@ -164,13 +164,3 @@ func TestErrorOfAPutKeepsTheACLResultOfAnEarlierAttempt(t *testing.T) {
 	_, err := New([]string{url}, "token", WithMaxAttempts(2)).PutDocument(t.Context(), "o", "d", Document{Version: 1})
 	require.Equal(t, ResultApplied, getError(err).ACLResult)
 }
-
-func TestRetryOfAPutWithAnACLRepeatsTheInvalidLineOfItsOrg(t *testing.T) {
-	const invalid, refused = `{"status":400,"code":"invalid_request"}`, `{"status":429}`
-	url, requests := startScriptedRouter(t, `200 {"items":[`+invalid+","+invalid+","+refused+`]}`, `200 {"items":[`+invalid+`,{"status":200}]}`)
-	response, err := New([]string{url}, "token").WriteBulk(t.Context(), []Operation{{Org: "other"}, {Org: "acme"}, {Org: "acme", ID: "d", ACL: &ACL{}}})
-	require.NoError(t, err)
-	require.Equal(t, []int{400, 400, 200}, listStatuses(response))
-	require.Contains(t, <-requests, "other")
-	require.NotContains(t, <-requests, "other")
-}

@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/jsonitems"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/withholding"
 )
 
 // This file protects the senders that were written before lines were withheld.
@@ -59,9 +60,9 @@ func getWithheldStatus(request *http.Request, operation *pb.Operation) int {
 	}
 }
 
-// isIgnoredForEarlierFeeder reports whether text names an organization or a membership that cannot exist. The feeder of that release
-// repeats such a line with the same later ones indefinitely, and no router of that release protected anything after it.
-func isIgnoredForEarlierFeeder(request *http.Request, text []byte) bool {
+// isIgnoredForEarlierClient reports whether the invalid line text, which has scope, names an organization, a document or a membership that cannot
+// exist. The feeder of that release repeats such a line with the same later ones indefinitely, and no router of that release protected anything after it.
+func isIgnoredForEarlierClient(request *http.Request, scope withholding.Scope, text []byte) bool {
 	var line struct {
 		Op        string `json:"op"`
 		Org       string `json:"org"`
@@ -72,6 +73,6 @@ func isIgnoredForEarlierFeeder(request *http.Request, text []byte) bool {
 		return false
 	}
 	membership := &pb.Operation{Kind: kindAddMember, Id: line.Group, Principal: line.Principal}
-	return identifier.Validate("org", line.Org) != nil || (line.Op == api.OpAddMember || line.Op == api.OpRemoveMember) &&
+	return identifier.Validate("org", line.Org) != nil || scope.IsDocument && scope.ID == "" || (line.Op == api.OpAddMember || line.Op == api.OpRemoveMember) &&
 		cmp.Or(identifier.Validate("group", line.Group), identifier.ValidatePrincipal("principal", line.Principal), rejectPrefixedIDs(membership)) != nil
 }

@@ -18,7 +18,7 @@ import (
 func answerWithheldLines(request *pb.WriteRequest) (*pb.WriteResponse, error) {
 	reply := acknowledgeWrite(request)
 	for i, operation := range request.Operations {
-		if operation.IsWithheld || operation.RequiresStoredValue && operation.Kind != kindPut || operation.IsInvalid {
+		if operation.IsWithheld || operation.RequiresStoredValue || operation.IsInvalid {
 			reply.Results[i] = &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_WITHHELD, IsClosed: true}
 		}
 	}
@@ -33,7 +33,7 @@ func TestScopeOfAnInvalidLineSelectsTheWithheldLines(t *testing.T) {
 {"op":"put","org":"other","id":"d","version":2}
 ` + formatBulkLine("delete", 4)
 	const (
-		document, documents = "2:424 3:200 4:424 5:200 6:200", "2:424 3:424 4:200 5:200 6:200"
+		document, documents = "2:424 3:200 4:424 5:200 6:200", "2:424 3:424 4:424 5:200 6:200"
 		org, request        = "2:424 3:424 4:424 5:200 6:200", "2:424 3:424 4:424 5:424 6:200"
 	)
 	for invalid, expected := range map[string]string{
@@ -93,8 +93,9 @@ func TestSendersOfTheEarlierRuleAreProtected(t *testing.T) {
 {"op":"add_member","org":"o","group":"g","principal":"user:","version":1}
 {"op":"put","org":"o","id":"e","version":1}
 {"op":"put","org":"","id":"e","version":1}
+{"op":"put","org":"other","id":"","version":1}
 {"op":"put","org":"other","id":"e","version":1}`
-	for isEarlierClient, expected := range map[bool]string{true: "1:400 2:400 3:429 4:400 5:200 6:400 7:200", false: "1:400 2:424 3:429 4:400 5:424 6:400 7:424"} {
+	for isEarlierClient, expected := range map[bool]string{true: "1:400 2:400 3:429 4:400 5:200 6:400 7:400 8:200", false: "1:400 2:424 3:429 4:400 5:424 6:400 7:400 8:424"} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.url+"/v1/bulk", strings.NewReader(body))
 		require.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+f.token)
@@ -108,9 +109,9 @@ func TestSendersOfTheEarlierRuleAreProtected(t *testing.T) {
 	}
 	reply, err := f.client.WriteBulkLines(t.Context(), []byte(body+"\n"+`{"op":"set_attributes","org":"o","id":"d","version":3,"epoch":1,"attributes":{}}`))
 	require.NoError(t, err)
-	require.Equal(t, "1:400 2:424 3:424 4:400 5:424 6:400 7:424 8:424", summarizeItems(reply.Items))
+	require.Equal(t, "1:400 2:424 3:424 4:400 5:424 6:400 7:400 8:424 9:424", summarizeItems(reply.Items))
 	require.Equal(t, []*client.AwaitedEdit{{Version: 2}, nil, {AwaitedAttributesVersion: 3, Epoch: 1}},
-		[]*client.AwaitedEdit{reply.Items[1].GrantAwaits, reply.Items[2].GrantAwaits, reply.Items[7].GrantAwaits})
+		[]*client.AwaitedEdit{reply.Items[1].GrantAwaits, reply.Items[2].GrantAwaits, reply.Items[8].GrantAwaits})
 }
 
 func TestAwaitedVersionsOfAChangeOfContentPrecedeIt(t *testing.T) {

@@ -11,3 +11,5 @@
 **Test** `ingest.TestPutAfterAFailureOfAnUnknownDocumentPassesNoHigherVersion`, and the case of this name.
 
 **Cost** The router keeps two versions for each later document of that organization in the request.
+
+**Later** The exemption after a line without an `id` [was deleted](../lines-without-id.md), with its unit tests.

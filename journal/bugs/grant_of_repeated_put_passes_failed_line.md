@@ -14,3 +14,5 @@ To withhold it there too would let one such line [withhold nearly a whole import
 **Cost** A corrected put no longer passes its own invalid line in one request. At cluster version 1, a conflict hides its document before any later edit of its record.
 
 **Limit** After a line without a readable `id`, a put still passes if it is newer than the stored document, but older than that line.
+
+**Later** The exemption after a line without an `id` [was deleted](../lines-without-id.md), with its unit tests.

@@ -11,3 +11,5 @@
 **Test** `ingest.TestPutPassesAFailureOfAnUnknownDocumentUnlessItReplacesOneRegister`, and the case of this name.
 
 **Cost** A repeated put gets 424 there instead of `duplicate`.
+
+**Later** The exemption after a line without an `id` [was deleted](../lines-without-id.md), with its unit tests.

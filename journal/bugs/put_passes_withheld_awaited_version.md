@@ -12,5 +12,4 @@
 
 **Cost** Such a put gets 424.
 
-**Still open** This is the third patch of one exemption: a put with an ACL passes a failure whose document is unknown. It still leaks across requests, and with a reused version.
-Deleting the exemption would end all of them, but one row without an ID would then withhold the rest of its organization's import.
+**Later** This was the third patch of one exemption, which [is now deleted](../lines-without-id.md).

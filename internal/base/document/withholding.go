@@ -13,8 +13,6 @@ func DescribeLine(operation *pb.Operation, number int) withholding.Line {
 	switch {
 	case operation.Kind == pb.OperationKind_OPERATION_KIND_ADD_MEMBER || operation.Kind == pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER:
 		line.Kind = withholding.MembershipLine
-	case IsEdit(operation) && operation.Acl != nil:
-		line.Kind = withholding.PutWithACL
 	case IsEdit(operation) || operation.Kind == pb.OperationKind_OPERATION_KIND_SET_ACL:
 		line.Kind = withholding.DocumentLine
 	}

@@ -310,7 +310,6 @@ type Operation struct {
 	// its register closes until it reaches the operation's version.
 	IsWithheld bool `protobuf:"varint,99,opt,name=is_withheld,json=isWithheld,proto3" json:"is_withheld,omitempty"`
 	// For ADD_MEMBER and REMOVE_MEMBER: the operation is withheld unless it repeats the value of its open register.
-	// For PUT: it is withheld unless it raises the versions of both the content and the ACL, or of neither.
 	RequiresStoredValue bool `protobuf:"varint,100,opt,name=requires_stored_value,json=requiresStoredValue,proto3" json:"requires_stored_value,omitempty"`
 	// For SET_ACL: it awaits nothing if it repeats the lists of its open register. Its sender names the edits again in each later grant.
 	IgnoresEqualLists bool `protobuf:"varint,101,opt,name=ignores_equal_lists,json=ignoresEqualLists,proto3" json:"ignores_equal_lists,omitempty"`

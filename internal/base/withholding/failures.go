@@ -17,9 +17,7 @@ type Kind uint8
 const (
 	// IndependentLine gives nobody access to a document: a delete, an erasure, an await_text or a change of synonyms.
 	IndependentLine Kind = iota
-	// PutWithACL is a DocumentLine, except that it passes a failure whose document is unknown, unless it replaces only one register.
-	PutWithACL
-	// DocumentLine is a set_acl, or an edit without an ACL. It also follows the failures of its document.
+	// DocumentLine is a set_acl or an edit. It also follows the failures of its document.
 	DocumentLine
 	// MembershipLine follows every failure in its organization.
 	MembershipLine
@@ -89,20 +87,12 @@ func (f *Failures) FindFailure(line Line) (Failure, bool) {
 	switch {
 	case isFound:
 		return failure, isFound
-	case line.Kind == PutWithACL:
-		return f.findFirstScope(line.Number, Scope{Org: line.Org, ID: line.ID, IsDocument: true})
 	case line.Kind == MembershipLine:
 		first, hasFirst := f.firstByOrg[line.Org]
 		return first, hasFirst && first.Number < line.Number
 	default:
 		return f.findFirstScope(line.Number, Scope{Org: line.Org, ID: line.ID, IsDocument: true}, Scope{Org: line.Org, IsDocument: true})
 	}
-}
-
-// FollowsUnknownDocument reports whether an earlier failure may concern any document of line's organization.
-func (f *Failures) FollowsUnknownDocument(line Line) bool {
-	_, isFound := f.findFirstScope(line.Number, Scope{Org: line.Org, IsDocument: true})
-	return isFound
 }
 
 // ListFailures returns the failures up to lastNumber, in order.

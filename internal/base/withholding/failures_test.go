@@ -18,8 +18,8 @@ func TestLineFollowsOnlyEarlierFailures(t *testing.T) {
 	failures.AddFailure(newDocumentFailure("o", "d", 5))
 	failures.AddFailure(newDocumentFailure("o", "f", 10))
 	for line, expectedNumber := range map[Line]int64{
-		{DocumentLine, "o", "d", 5}: 0, {DocumentLine, "o", "d", 6}: 5, {DocumentLine, "o", "e", 6}: 0, {PutWithACL, "o", "d", 8}: 5, {PutWithACL, "o", "x", 8}: 0,
-		{MembershipLine, "o", "g", 4}: 0, {MembershipLine, "o", "g", 8}: 5, {MembershipLine, "o", "g", 11}: 9, {PutWithACL, "o", "x", 11}: 9,
+		{DocumentLine, "o", "d", 5}: 0, {DocumentLine, "o", "d", 6}: 5, {DocumentLine, "o", "e", 6}: 0,
+		{MembershipLine, "o", "g", 4}: 0, {MembershipLine, "o", "g", 8}: 5, {MembershipLine, "o", "g", 11}: 9, {DocumentLine, "o", "x", 11}: 9,
 		{IndependentLine, "o", "d", 11}: 0, {MembershipLine, "other", "g", 11}: 0,
 	} {
 		failure, isFound := failures.FindFailure(line)
@@ -40,7 +40,7 @@ func TestScopesWidenInBoundedMemory(t *testing.T) {
 			_, isFound := failures.FindFailure(Line{DocumentLine, fmt.Sprint(number % orgCount), fmt.Sprint(number), int64(number + 1)})
 			require.True(t, isFound, "line %d of %d organizations", number, orgCount)
 		}
-		_, isFound := failures.FindFailure(Line{PutWithACL, "0", "d", lineCount + 1})
+		_, isFound := failures.FindFailure(Line{DocumentLine, "other", "d", lineCount + 1})
 		require.Equal(t, orgCount == lineCount, isFound)
 	}
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"net/http"
 	"sync"
 
@@ -8,17 +9,22 @@ import (
 	"github.com/genswitch/genswitch/internal/base/withholding"
 )
 
+// unknownDocumentID stands for the document of a failed record in the placeholder before a membership change.
+const unknownDocumentID = "(unknown document)"
+
 // failedRecords extends the withholding within one bulk request to the whole import. It is safe for concurrent use.
 type failedRecords struct {
-	mutex    sync.Mutex
-	failures withholding.Failures
+	mutex sync.Mutex
+	// replacements has the failed puts and deletes, and others the remaining failures. A put with an ACL passes one of replacements
+	// whose document is unknown: if that is its own, and the input has its versions in order, it replaces both registers again.
+	// Any other record may have changed what such a put only repeats.
+	replacements, others withholding.Failures
 }
 
 func (k *recordKey) getScope() (_ withholding.Scope, affectsAccess bool) {
 	return withholding.NewScope(k.op, k.org, k.id)
 }
 
-// describeLine takes a put with an ACL for any other: the router needs its document's failure in case it refuses the text.
 func (k *recordKey) describeLine() withholding.Line {
 	line := withholding.Line{Org: k.org, ID: k.id, Number: k.number}
 	switch {
@@ -39,21 +45,47 @@ func (k *recordKey) isFailure(outcome *client.BulkItem) bool {
 func (f *failedRecords) addRecord(failed *recordKey) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	failures := &f.others
+	if failed.op == client.OpPut || failed.op == client.OpDelete {
+		failures = &f.replacements
+	}
 	if scope, affectsAccess := failed.getScope(); affectsAccess {
-		f.failures.AddFailure(withholding.Failure{Scope: scope, Number: failed.number})
+		failures.AddFailure(withholding.Failure{Scope: scope, Number: failed.number})
 	}
 }
 
-// findScope returns the scope of a failed record that the line of key must follow.
+// findScope returns the scope of the placeholder that must precede the line of key.
 func (f *failedRecords) findScope(key *recordKey) (_ withholding.Scope, mustFollow bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	failure, mustFollow := f.failures.FindFailure(key.describeLine())
-	return failure.Scope, mustFollow
+	other, followsOther := f.others.FindFailure(key.describeLine())
+	replacement, followsReplacement := f.replacements.FindFailure(key.describeLine())
+	switch {
+	case !followsReplacement || followsOther && replacement.IsDocument:
+		return other.Scope, followsOther
+	case replacement.IsDocument && replacement.ID == "":
+		// A placeholder without an ID would also withhold the later puts of its request.
+		replacement.ID = cmp.Or(key.id, unknownDocumentID)
+		return replacement.Scope, !key.hasACL
+	default:
+		return replacement.Scope, true
+	}
 }
 
-func (f *failedRecords) listFailures(lastNumber int64) []withholding.Failure {
+// saveFailures sets the failures of saved to those of its prefix.
+func (f *failedRecords) saveFailures(saved *checkpoint) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.failures.ListFailures(lastNumber)
+	saved.FailedReplacements, saved.Failures = f.replacements.ListFailures(saved.Summary.RecordCount), f.others.ListFailures(saved.Summary.RecordCount)
+}
+
+func (f *failedRecords) loadFailures(saved *checkpoint) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, failure := range saved.FailedReplacements {
+		f.replacements.AddFailure(failure)
+	}
+	for _, failure := range saved.Failures {
+		f.others.AddFailure(failure)
+	}
 }

@@ -37,11 +37,14 @@ type modelState struct {
 	documents         [2]modelDocument
 	isMember          bool
 	membershipVersion int64
+	// isMembershipClosed follows a withheld change of the membership.
+	isMembershipClosed bool
 }
 
 func (s *modelState) isAllowed(document modelDocument) bool {
 	allow := document.acl.Allow
-	return slices.Contains(allow, "user:u") || s.isMember && slices.Contains(allow, "group:g") || !s.isMember && slices.Contains(allow, "everyone")
+	return slices.Contains(allow, "user:u") ||
+		!s.isMembershipClosed && (s.isMember && slices.Contains(allow, "group:g") || !s.isMember && slices.Contains(allow, "everyone"))
 }
 
 // listReadableContents names each text and each version of the attributes that the user can read.
@@ -138,6 +141,8 @@ func (c *modelCluster) applyOperation(operation client.Operation, isContentRefus
 func (c *modelCluster) applyRequest(operations []client.Operation) (response client.BulkResponse) {
 	// The empty ID stands for the membership.
 	stoppedIDs := map[string]bool{}
+	// failedIDs has the IDs of the placeholders. The empty one stands for all documents.
+	failedIDs := map[string]bool{}
 	var awaits []client.Operation
 	for _, operation := range operations {
 		item, isEdit := client.BulkItem{Status: http.StatusTooManyRequests}, operation.Op == client.OpPut || operation.Op == client.OpSetAttributes
@@ -145,6 +150,11 @@ func (c *modelCluster) applyRequest(operations []client.Operation) (response cli
 			return await.ID == operation.ID && await.AwaitedAttributesVersion > operation.Version
 		}
 		switch {
+		case operation.Op == client.OpPut && operation.Version == 0:
+			item.Status, failedIDs[operation.ID] = http.StatusBadRequest, true
+		case operation.Op != client.OpAwaitText && (failedIDs[operation.ID] || failedIDs[""] || operation.ID == "" && len(failedIDs) > 0):
+			item.Status, item.Code = http.StatusFailedDependency, client.CodeWithheld
+			c.state.isMembershipClosed = c.state.isMembershipClosed || operation.ID == ""
 		case stoppedIDs[operation.ID] || stoppedIDs[""] || operation.ID == "" && len(stoppedIDs) > 0 || c.drawFault(5):
 			stoppedIDs[operation.ID] = true
 		case isEdit && (slices.ContainsFunc(awaits, isNewerEdit) || c.drawFault(60)):
@@ -225,6 +235,15 @@ func generateSourceChange(random *rand.Rand, source *modelState, version int64, 
 }
 
 func TestImportUnderOverloadShowsOnlyWhatTheSourceAllowed(t *testing.T) {
+	runModelImports(t, false)
+}
+
+func TestImportOfARecordWithoutIDShowsOnlyWhatTheSourceAllowed(t *testing.T) {
+	runModelImports(t, true)
+}
+
+// runModelImports imports random histories. With omitsID, one of the first changes of a document in each lacks its id.
+func runModelImports(t *testing.T, omitsID bool) {
 	const seedCount, changeCount = 400, 8
 	options := newImportOptions(t, FormatNDJSON)
 	fakeclock.RunTest(t, func(t *testing.T) {
@@ -234,13 +253,15 @@ func TestImportUnderOverloadShowsOnlyWhatTheSourceAllowed(t *testing.T) {
 			for index := range source.documents {
 				source.documents[index] = modelDocument{acl: modelACLs[random.IntN(len(modelACLs))], textVersion: 1, attributesVersion: 1}
 			}
-			cluster := &modelCluster{random: random, state: source, readableContents: map[string]bool{}, mustStayVisible: seed%8 == 0}
+			cluster := &modelCluster{random: random, state: source, readableContents: map[string]bool{}, mustStayVisible: seed%8 == 0 && !omitsID}
 			var input bytes.Buffer
 			for version := int64(1); version <= changeCount+1; version++ {
 				if version > 1 {
 					change := generateSourceChange(random, &source, version, cluster.mustStayVisible)
+					if source.applyOperation(change, false); omitsID && version == int64(2+seed%4) {
+						change.ID = ""
+					}
 					require.NoError(t, json.NewEncoder(&input).Encode(change))
-					source.applyOperation(change, false)
 				}
 				for _, content := range source.listReadableContents() {
 					cluster.readableContents[content] = true
@@ -252,7 +273,9 @@ func TestImportUnderOverloadShowsOnlyWhatTheSourceAllowed(t *testing.T) {
 			require.NoError(t, err, "seed %d", seed)
 			require.EqualValues(t, changeCount, summary.RecordCount)
 			require.Empty(t, cluster.violation, "seed %d, input:\n%s", seed, &input)
-			require.Equal(t, source.listReadableContents(), cluster.state.listReadableContents(), "seed %d", seed)
+			if !omitsID {
+				require.Equal(t, source.listReadableContents(), cluster.state.listReadableContents(), "seed %d", seed)
+			}
 		}
 	})
 }

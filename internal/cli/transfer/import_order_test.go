@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -263,7 +264,9 @@ func TestACLOfARefusedPutIsCountedByItsFirstResult(t *testing.T) {
 }
 
 func TestPlaceholderOfAFailedRecordPrecedesItsDependents(t *testing.T) {
-	const document, documents, org = `{"op":"put","org":"acme","id":"t"}`, `{"op":"put","org":"acme"}`, `{"op":"","org":"acme"}`
+	const document, allDocuments, org = `{"op":"put","org":"acme","id":"t"}`, `{"op":"put","org":"acme"}`, `{"op":"","org":"acme"}`
+	// documents stands for the placeholder after a put without an ID, which depends on the grant.
+	const documents = ""
 	mapping, err := opensearch.ParseMapping([]string{"subject=title"})
 	require.NoError(t, err)
 	for failed, placeholder := range map[string]string{
@@ -276,6 +279,7 @@ func TestPlaceholderOfAFailedRecordPrecedesItsDependents(t *testing.T) {
 		`{"op":"delete","id":"t","\u0072efused":true}`: document,
 		`{"version":2,"gro`:                            org,
 		`{"title":"refused"}`:                          documents,
+		`{"op":"set_attributes","attributes":{}}`:      allDocuments,
 		`{"id":"a"}{"id":"t"}`:                         documents,
 		`{"op":"PUT","id":"t","title":"refused"}`:      org,
 		`{"group":"g","principal":"user:u"}`:           org,
@@ -292,7 +296,38 @@ func TestPlaceholderOfAFailedRecordPrecedesItsDependents(t *testing.T) {
 			}
 			_, err := importReader(t.Context(), mock.api, strings.NewReader(failed+"\n"+grant), options)
 			require.NoError(t, err)
-			require.Equal(t, []string{placeholder, grant}, mock.lines, failed)
+			expected := cmp.Or(placeholder, document)
+			if placeholder == documents && strings.Contains(grant, client.OpAddMember) {
+				expected = `{"op":"put","org":"acme","id":"` + unknownDocumentID + `"}`
+			}
+			require.Equal(t, []string{expected, grant}, mock.lines, failed)
+		}
+	}
+}
+
+func TestPutWithACLPassesOnlyAPutOrDeleteWithoutID(t *testing.T) {
+	const acl, put = `{"op":"set_acl","org":"acme","id":"a"}`, `{"op":"put","org":"acme","id":"t","version":3,"acl":{"version":3}}`
+	passing, following := []string{`{"op":"put","org":"acme","id":"a"}`, acl, put}, []string{`{"op":"put","org":"acme"}`, acl, put}
+	for failed, expected := range map[string][]string{
+		`{"attributes":{"group":"g"}}`: passing, `{"id":1.5}`: passing, `{"id":"\ud800"}`: passing, `{"id":"` + strings.Repeat("a", 257) + `"}`: passing,
+		`{"attributes":{"a":NaN},"id":"t"}`: passing, `{"op":"delete","id":""}`: passing,
+		`{"op":"set_attributes"}`: following, `{"op":"set_acl"}`: following, `{"op":"await_text"}`: following,
+	} {
+		for _, isResumed := range []bool{false, true} {
+			mock, options := startMockBulk(t), newImportOptions(t, FormatNDJSON)
+			input := failed + "\n" + acl + "\n" + put
+			if isResumed {
+				options.batchRecordLimit, mock.getStatus = 1, func(string) int { return http.StatusUnauthorized }
+				_, err := importReader(t.Context(), mock.api, strings.NewReader(input), options)
+				require.Error(t, err)
+				mock = startMockBulk(t)
+				options.batchRecordLimit, options.Resume = 0, true
+			}
+			summary, err := importReader(t.Context(), mock.api, strings.NewReader(input), options)
+			require.NoError(t, err)
+			require.Equal(t, expected, mock.lines, failed)
+			require.Equal(t, isResumed, summary.ResumedCount == 1, failed)
+			require.EqualValues(t, 1, summary.RefusedCount, failed)
 		}
 	}
 }

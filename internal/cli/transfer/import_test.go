@@ -50,7 +50,7 @@ func TestResumedImportWritesAndRefusesEachRecordOnce(t *testing.T) {
 
 	summary, err = importReader(t.Context(), mock.api, strings.NewReader(input), options)
 	require.NoError(t, err)
-	mock.lines = slices.DeleteFunc(mock.lines, func(line string) bool { return line == `{"op":"put","org":"acme"}` }) // placeholders
+	mock.lines = slices.DeleteFunc(mock.lines, func(line string) bool { return !strings.Contains(line, "version") }) // placeholders
 	if summary.ResumedCount != maxBatchRecords || summary.AppliedCount != recordCount-2 || len(mock.lines) != recordCount-maxBatchRecords-1 {
 		t.Errorf("summary is %+v after %d writes", summary, len(mock.lines))
 	}

@@ -31,7 +31,9 @@ func TestPutAndUpdateOfOneVersionConflictOnlyByTheirAttributes(t *testing.T) {
 			index.detectConflict(&records[i])
 			index.addEdit(records[i].markRefusedEdit())
 		}
-		require.Equal(t, test.hasConflict, len(index.failed.listFailures(10)) > 0, name)
+		saved := checkpoint{Summary: ImportSummary{RecordCount: 10}}
+		index.failed.saveFailures(&saved)
+		require.Equal(t, test.hasConflict, len(saved.Failures)+len(saved.FailedReplacements) > 0, name)
 		require.NoError(t, fillRefusedEdits(records, nil))
 		var acl aclLine
 		require.NoError(t, json.Unmarshal(records[len(test.edits)].line, &acl))

@@ -252,6 +252,28 @@ func TestPutThatRepeatsOneRegisterPassesNoFailedLine(t *testing.T) {
 	})
 }
 
+func TestNoLinePassesAnInvalidOneThatLaterRequestsRepeat(t *testing.T) {
+	runSeeds(t, faultCount, func(source *sourceSystem, cluster *simulatedCluster) {
+		source.documents = source.documents[:1+source.random.IntN(2)]
+		var invalidLines []*pb.Operation
+		for range 3 {
+			lines := slices.Clone(invalidLines)
+			for _, change := range source.drawChanges(repetitionKindCount) {
+				if source.random.IntN(8) == 0 {
+					change = change.CloneVT()
+					if change.IsInvalid = true; !isMembership(change) && source.random.IntN(2) == 0 {
+						change.Id = ""
+					}
+					invalidLines = append(invalidLines, change)
+				}
+				lines = append(lines, change)
+			}
+			source.requireNoLeak(cluster, lines)
+			source.sendWithRetries(cluster.newWriter(), lines)
+		}
+	})
+}
+
 func TestFailedLinesDelayNoRevocationOfAValidLine(t *testing.T) {
 	runSeeds(t, faultCount, func(source *sourceSystem, cluster *simulatedCluster) {
 		changes := source.drawChanges(changeKindCount)

@@ -243,7 +243,7 @@ func TestWithheldLinesOnlyRevoke(t *testing.T) {
 		"narrower ACL":                {invalidPut, newSetACL(org, "d", 3), "withheld", false},
 		"edit without an ACL":         {invalidPut, newPut(org, "d", 3, nil), "withheld", true},
 		"put with an ACL":             {invalidPut, newPut(org, "d", 3, &pb.ACL{Version: 3, Allow: []string{group}}), "withheld", true},
-		"put after an unknown ID":     {setInvalid(newPut(org, "", 2, nil)), newPut(org, "d", 3, &pb.ACL{Version: 3, Allow: []string{group}}), "applied", true},
+		"put after an unknown ID":     {setInvalid(newPut(org, "", 2, nil)), newPut(org, "d", 3, &pb.ACL{Version: 3, Allow: []string{group}}), "withheld", true},
 		"other document":              {invalidPut, newSetACL(org, "e", 3, group), "applied", true},
 		"repeated membership":         {invalidPut, newAddition(org, 3), "applied", true},
 		"removal":                     {invalidPut, newRemoval(3), "withheld", false},
@@ -336,13 +336,17 @@ func TestEveryPutPrecedesALaterMembership(t *testing.T) {
 }
 
 func TestRetriedPutPassesNoWithheldRevocation(t *testing.T) {
-	for firstWindowCount := range 3 {
-		cluster, put := newSimulatedCluster(t), newPut(wholeOrg, "d", 2, &pb.ACL{Version: 2, Allow: []string{testUser}})
+	put, invalid := newPut(wholeOrg, "d", 2, &pb.ACL{Version: 2, Allow: []string{testUser}}), setInvalid(newPut(wholeOrg, "d", 1, nil))
+	// The importer sends the ACL of a put that an earlier request has refused.
+	aclOfPut := newSetACL(wholeOrg, "d", 2, testUser)
+	aclOfPut.AwaitedVersion = put.Version
+	for expected, first := range map[[3]string][]*pb.Operation{
+		{"overloaded", "invalid_request", "withheld"}: {put, invalid}, {"invalid_request", "withheld", "withheld"}: {invalid, aclOfPut},
+	} {
+		cluster := newSimulatedCluster(t)
 		request := startUnlimitedBulk(cluster.newWriter())
 		request.RefuseEdits(errOverloaded)
-		lines := newLines(setInvalid(newPut(wholeOrg, "", 1, nil)), put, newSetACL(wholeOrg, "d", 3))
-		codes := append(writeLines(t, request, lines[:firstWindowCount]), writeLines(t, request, lines[firstWindowCount:])...)
-		require.Equal(t, []string{"invalid_request", "overloaded", "withheld"}, codes)
+		require.Equal(t, expected[:], writeLines(t, request, newLines(append(first, newSetACL(wholeOrg, "d", 3))...)))
 		require.NoError(t, request.GetError())
 		cluster.registers.applyOperation(t, put)
 		require.False(t, cluster.registers.canRead(getRowID(put)))
@@ -541,38 +545,19 @@ func TestPermissionChangesJoinTheRecordOfALargePut(t *testing.T) {
 	require.Equal(t, []int{3, 1, 1}, operationCounts)
 }
 
-func TestPutPassesAFailureOfAnUnknownDocumentUnlessItReplacesOneRegister(t *testing.T) {
-	for versions, expected := range map[[2]int64]string{{7, 1}: "duplicate", {10, 2}: "applied", {7, 2}: "withheld", {8, 1}: "withheld", {8, 2}: "withheld", {10, 1}: "withheld"} {
-		for variant := range 4 {
-			cluster := newSimulatedCluster(t)
-			cluster.configuration.ClusterVersion = uint32(1 + variant%2)
-			operations := []*pb.Operation{
-				newPut(wholeOrg, "d", 7, &pb.ACL{Version: 1}), {Kind: pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES, Org: wholeOrg, Id: "d", Version: 9, Content: &pb.Content{}},
-			}
-			if isStored := variant >= 2; isStored {
-				writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...))
-				operations = nil
-			}
-			lines := newLines(append(operations, setInvalid(newPut(wholeOrg, "", 10, nil)), newPut(wholeOrg, "d", versions[0], &pb.ACL{Version: versions[1]}))...)
-			expectedCode := expected
-			if cluster.configuration.ClusterVersion == 1 && expected == "duplicate" {
-				expectedCode = "withheld"
-			}
-			require.Equal(t, expectedCode, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines)[len(lines)-1], "versions %v, variant %d", versions, variant)
+func TestPutWithACLFollowsAFailureOfAnUnknownDocument(t *testing.T) {
+	for clusterVersion := uint32(1); clusterVersion <= 2; clusterVersion++ {
+		cluster := newSimulatedCluster(t)
+		cluster.configuration.ClusterVersion = clusterVersion
+		newReadablePut := func(org, id string, version int64) *pb.Operation {
+			return newPut(org, id, version, &pb.ACL{Version: version, Allow: []string{testUser}})
 		}
-	}
-}
-
-func TestPutAfterAFailureOfAnUnknownDocumentPassesNoHigherVersion(t *testing.T) {
-	awaitingText, awaitingAttributes := newSetACL(wholeOrg, "d", 2), newSetACL(wholeOrg, "d", 2)
-	awaitingText.AwaitedVersion, awaitingAttributes.AwaitedAttributesVersion = 9, 9
-	for _, earlier := range []*pb.Operation{newPut(wholeOrg, "d", 9, nil), newSetACL(wholeOrg, "d", 9), newPut(wholeOrg, "d", 9, &pb.ACL{Version: 1}), awaitingText, awaitingAttributes} {
-		for version, expected := range map[int64]string{8: "withheld", 10: "applied"} {
-			cluster := newSimulatedCluster(t)
-			cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 7, &pb.ACL{Version: 1}))
-			lines := newLines(setInvalid(newPut(wholeOrg, "", 1, nil)), earlier, newPut(wholeOrg, "d", version, &pb.ACL{Version: version}))
-			require.Equal(t, []string{"invalid_request", "withheld", expected}, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines), "%v", earlier)
-		}
+		cluster.registers.applyOperation(t, newReadablePut(wholeOrg, "kept", 7))
+		cluster.registers.applyOperation(t, newReadablePut(wholeOrg, "revoked", 7))
+		lines := newLines(setInvalid(newPut(wholeOrg, "", 1, nil)), newReadablePut(wholeOrg, "kept", 8), newPut(wholeOrg, "revoked", 8, &pb.ACL{Version: 8}), newReadablePut(splitOrg, "d", 8))
+		require.Equal(t, []string{"invalid_request", "withheld", "withheld", "applied"}, writeLines(t, startUnlimitedBulk(cluster.newWriter()), lines))
+		require.True(t, cluster.registers.canRead(rowID{org: wholeOrg, id: "kept"}))
+		require.False(t, cluster.registers.canRead(rowID{org: wholeOrg, id: "revoked"}))
 	}
 }
 

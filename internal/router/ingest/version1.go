@@ -83,48 +83,6 @@ func (r *Request) withholdConflictBetweenKinds(ctx context.Context, partition ke
 	return record, nil
 }
 
-// withholdPartialPuts decides the puts of record that have RequiresStoredValue. It withholds one unless it is known to raise the
-// versions of both registers. No read has the text's own version, so a put that seems to raise neither may have a new text.
-func (r *Request) withholdPartialPuts(ctx context.Context, partition keyspace.PartitionID, record []step) []step {
-	isUndecided := func(s step) bool { return s.operation.Kind == kindPut && s.operation.RequiresStoredValue }
-	if !slices.ContainsFunc(record, isUndecided) {
-		return record
-	}
-	ctx, cancel := context.WithTimeout(ctx, r.bulk.Record/2)
-	defer cancel()
-	type registerVersions struct{ content, acl int64 }
-	var reads errgroup.Group
-	reads.SetLimit(maxConcurrentRegisterReads)
-	stored := make([]*registerVersions, len(record))
-	for i, s := range record {
-		if isUndecided(s) {
-			reads.Go(func() error {
-				content, contentErr := r.writer.readContent(ctx, partition, s.operation.Org, s.operation.Id, math.MaxInt64)
-				if acl, err := r.writer.checkRevocation(ctx, partition, s.operation); contentErr == nil && err == nil {
-					stored[i] = &registerVersions{content.version, acl.storedVersion}
-				}
-				return nil
-			})
-		}
-	}
-	_ = reads.Wait() // No read returns its error.
-	written := map[keyspace.Key]registerVersions{}
-	for i := range record {
-		s, earlier := &record[i], written[record[i].key]
-		if put := s.operation; isUndecided(*s) {
-			if stored[i] != nil && put.Version > max(stored[i].content, earlier.content) && put.Acl.Version > max(stored[i].acl, earlier.acl) {
-				s.operation = s.line.Operation
-			} else {
-				s.operation = document.BuildWithheldACL(put)
-			}
-		}
-		if operation := s.operation; !operation.IsWithheld && !isMembership(operation) && operation.Kind != kindAwaitText {
-			written[s.key] = registerVersions{max(earlier.content, operation.Version), max(earlier.acl, operation.Acl.GetVersion())}
-		}
-	}
-	return record
-}
-
 // omitHarmlessClosures returns record without the withheld steps that revoke nothing, whose registers record format 4 would
 // close nevertheless. A step whose register cannot be read stays.
 func (r *Request) omitHarmlessClosures(ctx context.Context, partition keyspace.PartitionID, record []step) (kept []step) {

@@ -3,7 +3,6 @@ package ingest
 import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
-	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/withholding"
 )
@@ -17,43 +16,13 @@ func (r *Request) AddInvalidLine(scope withholding.Scope, lineNumber int) {
 // a client would drop that line, and with 429 or 503, it would repeat it without the failed one.
 func (r *Request) GetError() error { return r.err }
 
-// highestVersions are those of a document's lines up to lineNumber.
-type highestVersions struct {
-	content, acl int64
-	lineNumber   int
-}
-
-// withholdOlderPuts takes the steps of a window in order, before they are written. After a failure of an unknown document, any line
-// may be withheld, so a put with an ACL passes no line of its document that has or awaits a higher version.
-func (f *failureTracker) withholdOlderPuts(steps []step) {
-	for _, s := range steps {
-		line := document.DescribeLine(s.operation, s.line.Number)
-		if line.Kind != withholding.PutWithACL && line.Kind != withholding.DocumentLine || !f.failedLines.FollowsUnknownDocument(line) {
-			continue
-		}
-		highest := f.highestVersions[s.key]
-		if line.Kind == withholding.PutWithACL && (s.operation.Version < highest.content || s.operation.Acl.Version < highest.acl) {
-			failure, _ := document.DescribeFailure(s.operation, highest.lineNumber, nil)
-			f.failedLines.AddFailure(failure)
-		}
-		if f.highestVersions == nil {
-			f.highestVersions = map[keyspace.Key]highestVersions{}
-		}
-		content := max(highest.content, s.operation.Version, s.operation.AwaitedVersion, s.operation.AwaitedAttributesVersion)
-		f.highestVersions[s.key] = highestVersions{content, max(highest.acl, s.operation.Acl.GetVersion()), s.line.Number}
-	}
-}
-
 // restrictStep returns what remains of s after the failed lines, which can be nothing. It requires mutex.
 func (f *failureTracker) restrictStep(s step) (_ step, mustWrite bool) {
 	f.promoteConflict(s.line)
 	s.operation = document.RestrictOperation(s.operation, s.line.Number, &f.failedLines)
-	if line := document.DescribeLine(s.operation, s.line.Number); line.Kind != withholding.PutWithACL {
+	if s.operation.Kind != kindPut || s.operation.Acl == nil {
 		// A put with an ACL is refused like the earlier edit, and its substitute closes more, since its retry writes that ACL.
 		s.operation = document.RestrictOperation(s.operation, s.line.Number, &f.conflictingRefusals)
-	} else if f.failedLines.FollowsUnknownDocument(line) {
-		s.operation = s.operation.CloneVT()
-		s.operation.RequiresStoredValue = true
 	}
 	if !s.operation.IsWithheld {
 		return s, true
@@ -86,10 +55,6 @@ func (r *Request) setWithheldError(line *Line) {
 		r.failures.promoteConflict(line)
 	}
 	failure, mustFollow := r.failures.failedLines.FindFailure(document.DescribeLine(line.Operation, line.Number))
-	if !mustFollow && line.isWithheld && line.Err == nil && line.Operation.Kind == kindPut {
-		// The partition has found that the put replaces only one register.
-		failure, mustFollow = r.failures.failedLines.FindFailure(withholding.Line{Kind: withholding.DocumentLine, Org: line.Operation.Org, ID: line.Operation.Id, Number: int64(line.Number)})
-	}
 	switch canRevoke := line.Operation.Acl != nil || isMembership(line.Operation); {
 	case !mustFollow && line.isWithheld && line.Err == nil:
 		line.Err = apierror.New(apierror.Overloaded, "the line must apply after a refused edit that may get a conflict")

@@ -22,14 +22,6 @@ func removesAccess(stored, incoming *pb.ACL) bool {
 		(len(stored.GetListsDigest())+len(incoming.GetListsDigest()) > 0 || document.NarrowsLists(stored, incoming))
 }
 
-// replacesOnlyOneRegister reports whether put would pair a new ACL with a part of the stored content, or new text with the stored ACL.
-func (s *State) replacesOnlyOneRegister(put *pb.Operation) bool {
-	if put.Acl.GetVersion() > s.ACL.Version {
-		return put.Version <= s.Content.Version || put.Version < s.Attributes.Version
-	}
-	return put.Version > s.Content.Version
-}
-
 // withholdOperation writes no value, since even a removal or a narrower ACL can be a grant. It closes the register instead.
 func (s *State) withholdOperation(operation *pb.Operation, outcome pb.Outcome, timestamp uint64) *pb.WriteResult {
 	if !s.MayRevoke(operation) {
