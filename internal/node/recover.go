@@ -46,8 +46,10 @@ type recoveryRun struct {
 	preferredNode changelog.NodeID
 	// hasUnreportedDeletion means that report.Discarded has grown since the last call of OnPlanned.
 	hasUnreportedDeletion bool
-	plan                  *recoveryPlan
-	report                RecoveryReport
+	// inspectionStart is the time of the first call of planClosingRestores.
+	inspectionStart time.Time
+	plan            *recoveryPlan
+	report          RecoveryReport
 }
 
 // PreviewRecovery returns the report that RecoverCluster would start with, and changes nothing.
@@ -183,6 +185,10 @@ func (r *recoveryRun) runRound(ctx context.Context) error {
 		}
 	}
 	if request := r.plan.buildRemoval(r.lostIDs, r.number); request != nil {
+		var err error
+		if request.ClosingRestores, err = r.planClosingRestores(ctx); err != nil {
+			return fmt.Errorf("inspect the memberships of split organizations: %w", err)
+		}
 		if err := callLeader(ctx, r, r.plan.groups[0], pb.NewControlClient, pb.ControlClient.RemoveNodes, request); err != nil {
 			return fmt.Errorf("remove the lost nodes from the cluster map: %w", err)
 		}

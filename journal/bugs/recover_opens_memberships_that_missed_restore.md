@@ -13,4 +13,4 @@ Closing it from the survey of `recover` was rejected: a pending configuration ca
 **Test** `replica.TestPartitionClosesTheScopeOfAnActivatedRestoreThatItHasMissed`, `replica.TestRecoveredPartitionServesOnlyWithItsRecoverysConfiguration`, and the case of this name, also with `--cancel`.
 
 **Cost** Up to 64 small entries in each configuration, and one more lock in each read. An interrupted recovery leaves its partitions unavailable until it is repeated.
-A restore that ended at cluster version 1, or 64 restores ago, is not covered.
+A restore that ended at cluster version 1, or 64 restores ago, needed [another rule](recover_opens_memberships_of_unlisted_restore.md).

@@ -1234,6 +1234,8 @@ type DescribeNodeRequest struct {
 	// The caller, if the map has another address for it.
 	MovedNode     *NodeInfo `protobuf:"bytes,4,opt,name=moved_node,json=movedNode,proto3" json:"moved_node,omitempty"`
 	AllMovedNodes bool      `protobuf:"varint,5,opt,name=all_moved_nodes,json=allMovedNodes,proto3" json:"all_moved_nodes,omitempty"`
+	// A scope to inspect, without a read barrier.
+	Scope         *InspectRestoreRequest `protobuf:"bytes,6,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,6 +1303,13 @@ func (x *DescribeNodeRequest) GetAllMovedNodes() bool {
 		return x.AllMovedNodes
 	}
 	return false
+}
+
+func (x *DescribeNodeRequest) GetScope() *InspectRestoreRequest {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
 }
 
 type GroupInfo struct {
@@ -1516,8 +1525,10 @@ type DescribeNodeResponse struct {
 	MapNonce   uint64      `protobuf:"fixed64,47,opt,name=map_nonce,json=mapNonce,proto3" json:"map_nonce,omitempty"`
 	// For how long a read of the node's store has waited for the disk.
 	ReadStallMilliseconds uint64 `protobuf:"varint,48,opt,name=read_stall_milliseconds,json=readStallMilliseconds,proto3" json:"read_stall_milliseconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The previous release omits it.
+	Scope         *InspectRestoreResponse `protobuf:"bytes,49,opt,name=scope,proto3" json:"scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeNodeResponse) Reset() {
@@ -1604,6 +1615,13 @@ func (x *DescribeNodeResponse) GetReadStallMilliseconds() uint64 {
 		return x.ReadStallMilliseconds
 	}
 	return 0
+}
+
+func (x *DescribeNodeResponse) GetScope() *InspectRestoreResponse {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
 }
 
 type CheckNodeRequest struct {
@@ -3798,8 +3816,10 @@ type RemoveNodesRequest struct {
 	// The nodes that answered, with their present addresses.
 	ReachableNodes []*NodeInfo       `protobuf:"bytes,4,rep,name=reachable_nodes,json=reachableNodes,proto3" json:"reachable_nodes,omitempty"`
 	Groups         []*RecoveredGroup `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The restores that close the split organizations whose memberships are lost. The controller assigns their IDs.
+	ClosingRestores []*Restore `protobuf:"bytes,6,rep,name=closing_restores,json=closingRestores,proto3" json:"closing_restores,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RemoveNodesRequest) Reset() {
@@ -3863,6 +3883,13 @@ func (x *RemoveNodesRequest) GetReachableNodes() []*NodeInfo {
 func (x *RemoveNodesRequest) GetGroups() []*RecoveredGroup {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *RemoveNodesRequest) GetClosingRestores() []*Restore {
+	if x != nil {
+		return x.ClosingRestores
 	}
 	return nil
 }
@@ -4083,7 +4110,7 @@ const file_control_proto_rawDesc = "" +
 	"knownNonce\"l\n" +
 	"\x10WatchMapResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\x12,\n" +
-	"\x05delta\x18\x14 \x01(\v2\x16.genswitch.v1.MapDeltaR\x05delta\"\xdc\x01\n" +
+	"\x05delta\x18\x14 \x01(\v2\x16.genswitch.v1.MapDeltaR\x05delta\"\x97\x02\n" +
 	"\x13DescribeNodeRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\x12\x1d\n" +
 	"\n" +
@@ -4091,7 +4118,8 @@ const file_control_proto_rawDesc = "" +
 	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\x125\n" +
 	"\n" +
 	"moved_node\x18\x04 \x01(\v2\x16.genswitch.v1.NodeInfoR\tmovedNode\x12&\n" +
-	"\x0fall_moved_nodes\x18\x05 \x01(\bR\rallMovedNodes\"\xaf\x05\n" +
+	"\x0fall_moved_nodes\x18\x05 \x01(\bR\rallMovedNodes\x129\n" +
+	"\x05scope\x18\x06 \x01(\v2#.genswitch.v1.InspectRestoreRequestR\x05scope\"\xaf\x05\n" +
 	"\tGroupInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\x12\x12\n" +
@@ -4112,7 +4140,7 @@ const file_control_proto_rawDesc = "" +
 	"\x12unreachable_voters\x18G \x03(\x06R\x11unreachableVoters\x12'\n" +
 	"\x0frecovery_number\x18- \x01(\x04R\x0erecoveryNumber\x12\"\n" +
 	"\rhas_lost_maps\x18. \x01(\bR\vhasLostMaps\x12!\n" +
-	"\fhas_conflict\x188 \x01(\bR\vhasConflict\"\xdb\x02\n" +
+	"\fhas_conflict\x188 \x01(\bR\vhasConflict\"\x97\x03\n" +
 	"\x14DescribeNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.genswitch.v1.GroupInfoR\x06groups\x12#\n" +
@@ -4124,7 +4152,8 @@ const file_control_proto_rawDesc = "" +
 	"\vmoved_nodes\x18. \x03(\v2\x16.genswitch.v1.NodeInfoR\n" +
 	"movedNodes\x12\x1b\n" +
 	"\tmap_nonce\x18/ \x01(\x06R\bmapNonce\x126\n" +
-	"\x17read_stall_milliseconds\x180 \x01(\x04R\x15readStallMilliseconds\"6\n" +
+	"\x17read_stall_milliseconds\x180 \x01(\x04R\x15readStallMilliseconds\x12:\n" +
+	"\x05scope\x181 \x01(\v2$.genswitch.v1.InspectRestoreResponseR\x05scope\"6\n" +
 	"\x10CheckNodeRequest\x12\"\n" +
 	"\rpeer_node_ids\x18\x01 \x03(\x06R\vpeerNodeIds\"m\n" +
 	"\x11CheckNodeResponse\x120\n" +
@@ -4297,14 +4326,15 @@ const file_control_proto_rawDesc = "" +
 	"\bsequence\x18< \x01(\x04R\bsequence\"d\n" +
 	"\x13RegisterNodeRequest\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12!\n" +
-	"\fhas_replicas\x18( \x01(\bR\vhasReplicas\"\x88\x02\n" +
+	"\fhas_replicas\x18( \x01(\bR\vhasReplicas\"\xca\x02\n" +
 	"\x12RemoveNodesRequest\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\x127\n" +
 	"\n" +
 	"newest_map\x18\x02 \x01(\v2\x18.genswitch.v1.ClusterMapR\tnewestMap\x12'\n" +
 	"\x0frecovery_number\x18\x03 \x01(\x04R\x0erecoveryNumber\x12?\n" +
 	"\x0freachable_nodes\x18\x04 \x03(\v2\x16.genswitch.v1.NodeInfoR\x0ereachableNodes\x124\n" +
-	"\x06groups\x18\x05 \x03(\v2\x1c.genswitch.v1.RecoveredGroupR\x06groups\"]\n" +
+	"\x06groups\x18\x05 \x03(\v2\x1c.genswitch.v1.RecoveredGroupR\x06groups\x12@\n" +
+	"\x10closing_restores\x18\x06 \x03(\v2\x15.genswitch.v1.RestoreR\x0fclosingRestores\"]\n" +
 	"\x0eRecoveredGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\x06R\anodeIds\x12 \n" +
@@ -4436,39 +4466,41 @@ var file_control_proto_goTypes = []any{
 	(*CommandHistory)(nil),               // 66: genswitch.v1.CommandHistory
 	(*MapBranch)(nil),                    // 67: genswitch.v1.MapBranch
 	(*BackupManifest)(nil),               // 68: genswitch.v1.BackupManifest
-	(*RaftReplicaReport)(nil),            // 69: genswitch.v1.RaftReplicaReport
-	(*Split)(nil),                        // 70: genswitch.v1.Split
-	(*MapOrigin)(nil),                    // 71: genswitch.v1.MapOrigin
-	(*CommandIdentity)(nil),              // 72: genswitch.v1.CommandIdentity
-	(*GateResult)(nil),                   // 73: genswitch.v1.GateResult
-	(*Rollout)(nil),                      // 74: genswitch.v1.Rollout
-	(*AppendRequest)(nil),                // 75: genswitch.v1.AppendRequest
-	(*VerifyRequest)(nil),                // 76: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),               // 77: genswitch.v1.VerifyResponse
-	(*RaftMembership)(nil),               // 78: genswitch.v1.RaftMembership
-	(*AppendResponse)(nil),               // 79: genswitch.v1.AppendResponse
-	(*DescribeVersionsRequest)(nil),      // 80: genswitch.v1.DescribeVersionsRequest
-	(*GetSequenceRequest)(nil),           // 81: genswitch.v1.GetSequenceRequest
-	(*EstimateBuildRequest)(nil),         // 82: genswitch.v1.EstimateBuildRequest
-	(*ChangeRestoreRequest)(nil),         // 83: genswitch.v1.ChangeRestoreRequest
-	(*ListRestoresRequest)(nil),          // 84: genswitch.v1.ListRestoresRequest
-	(*ListBackupsRequest)(nil),           // 85: genswitch.v1.ListBackupsRequest
-	(*BackupTaskRequest)(nil),            // 86: genswitch.v1.BackupTaskRequest
-	(*ChangeBackupSchedulesRequest)(nil), // 87: genswitch.v1.ChangeBackupSchedulesRequest
-	(*GetUpgradeStatusRequest)(nil),      // 88: genswitch.v1.GetUpgradeStatusRequest
-	(*FinalizeUpgradeRequest)(nil),       // 89: genswitch.v1.FinalizeUpgradeRequest
-	(*ListTokensRequest)(nil),            // 90: genswitch.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),           // 91: genswitch.v1.RevokeTokenRequest
-	(*DescribeVersionsResponse)(nil),     // 92: genswitch.v1.DescribeVersionsResponse
-	(*GetSequenceResponse)(nil),          // 93: genswitch.v1.GetSequenceResponse
-	(*BuildEstimate)(nil),                // 94: genswitch.v1.BuildEstimate
-	(*ListRestoresResponse)(nil),         // 95: genswitch.v1.ListRestoresResponse
-	(*ListBackupsResponse)(nil),          // 96: genswitch.v1.ListBackupsResponse
-	(*BackupTask)(nil),                   // 97: genswitch.v1.BackupTask
-	(*BackupScheduleList)(nil),           // 98: genswitch.v1.BackupScheduleList
-	(*UpgradeStatus)(nil),                // 99: genswitch.v1.UpgradeStatus
-	(*ListTokensResponse)(nil),           // 100: genswitch.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),          // 101: genswitch.v1.RevokeTokenResponse
+	(*InspectRestoreRequest)(nil),        // 69: genswitch.v1.InspectRestoreRequest
+	(*InspectRestoreResponse)(nil),       // 70: genswitch.v1.InspectRestoreResponse
+	(*RaftReplicaReport)(nil),            // 71: genswitch.v1.RaftReplicaReport
+	(*Split)(nil),                        // 72: genswitch.v1.Split
+	(*MapOrigin)(nil),                    // 73: genswitch.v1.MapOrigin
+	(*CommandIdentity)(nil),              // 74: genswitch.v1.CommandIdentity
+	(*GateResult)(nil),                   // 75: genswitch.v1.GateResult
+	(*Rollout)(nil),                      // 76: genswitch.v1.Rollout
+	(*AppendRequest)(nil),                // 77: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),                // 78: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),               // 79: genswitch.v1.VerifyResponse
+	(*RaftMembership)(nil),               // 80: genswitch.v1.RaftMembership
+	(*AppendResponse)(nil),               // 81: genswitch.v1.AppendResponse
+	(*DescribeVersionsRequest)(nil),      // 82: genswitch.v1.DescribeVersionsRequest
+	(*GetSequenceRequest)(nil),           // 83: genswitch.v1.GetSequenceRequest
+	(*EstimateBuildRequest)(nil),         // 84: genswitch.v1.EstimateBuildRequest
+	(*ChangeRestoreRequest)(nil),         // 85: genswitch.v1.ChangeRestoreRequest
+	(*ListRestoresRequest)(nil),          // 86: genswitch.v1.ListRestoresRequest
+	(*ListBackupsRequest)(nil),           // 87: genswitch.v1.ListBackupsRequest
+	(*BackupTaskRequest)(nil),            // 88: genswitch.v1.BackupTaskRequest
+	(*ChangeBackupSchedulesRequest)(nil), // 89: genswitch.v1.ChangeBackupSchedulesRequest
+	(*GetUpgradeStatusRequest)(nil),      // 90: genswitch.v1.GetUpgradeStatusRequest
+	(*FinalizeUpgradeRequest)(nil),       // 91: genswitch.v1.FinalizeUpgradeRequest
+	(*ListTokensRequest)(nil),            // 92: genswitch.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),           // 93: genswitch.v1.RevokeTokenRequest
+	(*DescribeVersionsResponse)(nil),     // 94: genswitch.v1.DescribeVersionsResponse
+	(*GetSequenceResponse)(nil),          // 95: genswitch.v1.GetSequenceResponse
+	(*BuildEstimate)(nil),                // 96: genswitch.v1.BuildEstimate
+	(*ListRestoresResponse)(nil),         // 97: genswitch.v1.ListRestoresResponse
+	(*ListBackupsResponse)(nil),          // 98: genswitch.v1.ListBackupsResponse
+	(*BackupTask)(nil),                   // 99: genswitch.v1.BackupTask
+	(*BackupScheduleList)(nil),           // 100: genswitch.v1.BackupScheduleList
+	(*UpgradeStatus)(nil),                // 101: genswitch.v1.UpgradeStatus
+	(*ListTokensResponse)(nil),           // 102: genswitch.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),          // 103: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,   // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
@@ -4501,123 +4533,126 @@ var file_control_proto_depIdxs = []int32{
 	6,   // 27: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
 	8,   // 28: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
 	0,   // 29: genswitch.v1.DescribeNodeRequest.moved_node:type_name -> genswitch.v1.NodeInfo
-	0,   // 30: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	16,  // 31: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
-	0,   // 32: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	6,   // 33: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
-	0,   // 34: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	69,  // 35: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
-	57,  // 36: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
-	0,   // 37: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	60,  // 38: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
-	70,  // 39: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
-	71,  // 40: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
-	58,  // 41: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	6,   // 42: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
-	27,  // 43: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	72,  // 44: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	28,  // 45: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	28,  // 46: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	72,  // 47: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	72,  // 48: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	39,  // 49: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	72,  // 50: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	45,  // 51: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	73,  // 52: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	72,  // 53: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	74,  // 54: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	75,  // 55: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,   // 56: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	59,  // 57: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	76,  // 58: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	77,  // 59: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	49,  // 60: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	72,  // 61: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	0,   // 62: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,   // 63: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,   // 64: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,   // 65: genswitch.v1.RemoveNodesRequest.reachable_nodes:type_name -> genswitch.v1.NodeInfo
-	55,  // 66: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
-	24,  // 67: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
-	78,  // 68: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
-	79,  // 69: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	13,  // 70: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	15,  // 71: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	18,  // 72: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
-	20,  // 73: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	22,  // 74: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
-	25,  // 75: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	80,  // 76: genswitch.v1.Node.DescribeVersions:input_type -> genswitch.v1.DescribeVersionsRequest
-	46,  // 77: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	48,  // 78: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	81,  // 79: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
-	29,  // 80: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	31,  // 81: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	33,  // 82: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	34,  // 83: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	35,  // 84: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	82,  // 85: genswitch.v1.Control.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
-	37,  // 86: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	38,  // 87: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	41,  // 88: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	42,  // 89: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	43,  // 90: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	53,  // 91: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	51,  // 92: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	54,  // 93: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	56,  // 94: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	6,   // 95: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
-	83,  // 96: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
-	84,  // 97: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
-	85,  // 98: genswitch.v1.Control.ListBackups:input_type -> genswitch.v1.ListBackupsRequest
-	86,  // 99: genswitch.v1.Control.RunBackupTask:input_type -> genswitch.v1.BackupTaskRequest
-	87,  // 100: genswitch.v1.Control.ChangeBackupSchedules:input_type -> genswitch.v1.ChangeBackupSchedulesRequest
-	88,  // 101: genswitch.v1.Control.GetUpgradeStatus:input_type -> genswitch.v1.GetUpgradeStatusRequest
-	89,  // 102: genswitch.v1.Control.FinalizeUpgrade:input_type -> genswitch.v1.FinalizeUpgradeRequest
-	65,  // 103: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	90,  // 104: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	91,  // 105: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	14,  // 106: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	17,  // 107: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	19,  // 108: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
-	21,  // 109: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	23,  // 110: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	26,  // 111: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	92,  // 112: genswitch.v1.Node.DescribeVersions:output_type -> genswitch.v1.DescribeVersionsResponse
-	47,  // 113: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	50,  // 114: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	93,  // 115: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
-	30,  // 116: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	32,  // 117: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	28,  // 118: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	28,  // 119: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	36,  // 120: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	94,  // 121: genswitch.v1.Control.EstimateBuild:output_type -> genswitch.v1.BuildEstimate
-	73,  // 122: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	40,  // 123: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	45,  // 124: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	45,  // 125: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	44,  // 126: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,   // 127: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	52,  // 128: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,   // 129: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,   // 130: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	6,   // 131: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
-	63,  // 132: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
-	95,  // 133: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
-	96,  // 134: genswitch.v1.Control.ListBackups:output_type -> genswitch.v1.ListBackupsResponse
-	97,  // 135: genswitch.v1.Control.RunBackupTask:output_type -> genswitch.v1.BackupTask
-	98,  // 136: genswitch.v1.Control.ChangeBackupSchedules:output_type -> genswitch.v1.BackupScheduleList
-	99,  // 137: genswitch.v1.Control.GetUpgradeStatus:output_type -> genswitch.v1.UpgradeStatus
-	99,  // 138: genswitch.v1.Control.FinalizeUpgrade:output_type -> genswitch.v1.UpgradeStatus
-	65,  // 139: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	100, // 140: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	101, // 141: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	106, // [106:142] is the sub-list for method output_type
-	70,  // [70:106] is the sub-list for method input_type
-	70,  // [70:70] is the sub-list for extension type_name
-	70,  // [70:70] is the sub-list for extension extendee
-	0,   // [0:70] is the sub-list for field type_name
+	69,  // 30: genswitch.v1.DescribeNodeRequest.scope:type_name -> genswitch.v1.InspectRestoreRequest
+	0,   // 31: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	16,  // 32: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
+	0,   // 33: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
+	70,  // 34: genswitch.v1.DescribeNodeResponse.scope:type_name -> genswitch.v1.InspectRestoreResponse
+	6,   // 35: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
+	0,   // 36: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	71,  // 37: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
+	57,  // 38: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
+	0,   // 39: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
+	60,  // 40: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
+	72,  // 41: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
+	73,  // 42: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
+	58,  // 43: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	6,   // 44: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
+	27,  // 45: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	74,  // 46: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	28,  // 47: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	28,  // 48: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	74,  // 49: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	74,  // 50: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	39,  // 51: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	74,  // 52: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	45,  // 53: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	75,  // 54: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	74,  // 55: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	76,  // 56: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	77,  // 57: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,   // 58: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	59,  // 59: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	78,  // 60: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	79,  // 61: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	49,  // 62: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	74,  // 63: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	0,   // 64: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,   // 65: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,   // 66: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,   // 67: genswitch.v1.RemoveNodesRequest.reachable_nodes:type_name -> genswitch.v1.NodeInfo
+	55,  // 68: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	63,  // 69: genswitch.v1.RemoveNodesRequest.closing_restores:type_name -> genswitch.v1.Restore
+	24,  // 70: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	80,  // 71: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	81,  // 72: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	13,  // 73: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	15,  // 74: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	18,  // 75: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
+	20,  // 76: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	22,  // 77: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	25,  // 78: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	82,  // 79: genswitch.v1.Node.DescribeVersions:input_type -> genswitch.v1.DescribeVersionsRequest
+	46,  // 80: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	48,  // 81: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	83,  // 82: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	29,  // 83: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	31,  // 84: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	33,  // 85: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	34,  // 86: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	35,  // 87: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	84,  // 88: genswitch.v1.Control.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
+	37,  // 89: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	38,  // 90: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	41,  // 91: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	42,  // 92: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	43,  // 93: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	53,  // 94: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	51,  // 95: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	54,  // 96: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	56,  // 97: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	6,   // 98: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
+	85,  // 99: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
+	86,  // 100: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
+	87,  // 101: genswitch.v1.Control.ListBackups:input_type -> genswitch.v1.ListBackupsRequest
+	88,  // 102: genswitch.v1.Control.RunBackupTask:input_type -> genswitch.v1.BackupTaskRequest
+	89,  // 103: genswitch.v1.Control.ChangeBackupSchedules:input_type -> genswitch.v1.ChangeBackupSchedulesRequest
+	90,  // 104: genswitch.v1.Control.GetUpgradeStatus:input_type -> genswitch.v1.GetUpgradeStatusRequest
+	91,  // 105: genswitch.v1.Control.FinalizeUpgrade:input_type -> genswitch.v1.FinalizeUpgradeRequest
+	65,  // 106: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	92,  // 107: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	93,  // 108: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	14,  // 109: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	17,  // 110: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	19,  // 111: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
+	21,  // 112: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	23,  // 113: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	26,  // 114: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	94,  // 115: genswitch.v1.Node.DescribeVersions:output_type -> genswitch.v1.DescribeVersionsResponse
+	47,  // 116: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	50,  // 117: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	95,  // 118: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	30,  // 119: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	32,  // 120: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	28,  // 121: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	28,  // 122: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	36,  // 123: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	96,  // 124: genswitch.v1.Control.EstimateBuild:output_type -> genswitch.v1.BuildEstimate
+	75,  // 125: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	40,  // 126: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	45,  // 127: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	45,  // 128: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	44,  // 129: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,   // 130: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	52,  // 131: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,   // 132: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,   // 133: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	6,   // 134: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
+	63,  // 135: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
+	97,  // 136: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
+	98,  // 137: genswitch.v1.Control.ListBackups:output_type -> genswitch.v1.ListBackupsResponse
+	99,  // 138: genswitch.v1.Control.RunBackupTask:output_type -> genswitch.v1.BackupTask
+	100, // 139: genswitch.v1.Control.ChangeBackupSchedules:output_type -> genswitch.v1.BackupScheduleList
+	101, // 140: genswitch.v1.Control.GetUpgradeStatus:output_type -> genswitch.v1.UpgradeStatus
+	101, // 141: genswitch.v1.Control.FinalizeUpgrade:output_type -> genswitch.v1.UpgradeStatus
+	65,  // 142: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	102, // 143: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	103, // 144: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	109, // [109:145] is the sub-list for method output_type
+	73,  // [73:109] is the sub-list for method input_type
+	73,  // [73:73] is the sub-list for extension type_name
+	73,  // [73:73] is the sub-list for extension extendee
+	0,   // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

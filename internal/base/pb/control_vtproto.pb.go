@@ -442,6 +442,7 @@ func (m *DescribeNodeRequest) CloneVT() *DescribeNodeRequest {
 	r.AllGroups = m.AllGroups
 	r.MovedNode = m.MovedNode.CloneVT()
 	r.AllMovedNodes = m.AllMovedNodes
+	r.Scope = m.Scope.CloneVT()
 	if rhs := m.GroupIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -540,6 +541,7 @@ func (m *DescribeNodeResponse) CloneVT() *DescribeNodeResponse {
 	r.MapVersion = m.MapVersion
 	r.MapNonce = m.MapNonce
 	r.ReadStallMilliseconds = m.ReadStallMilliseconds
+	r.Scope = m.Scope.CloneVT()
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupInfo, len(rhs))
 		for k, v := range rhs {
@@ -1403,6 +1405,13 @@ func (m *RemoveNodesRequest) CloneVT() *RemoveNodesRequest {
 		}
 		r.Groups = tmpContainer
 	}
+	if rhs := m.ClosingRestores; rhs != nil {
+		tmpContainer := make([]*Restore, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ClosingRestores = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2151,6 +2160,9 @@ func (this *DescribeNodeRequest) EqualVT(that *DescribeNodeRequest) bool {
 	if this.AllMovedNodes != that.AllMovedNodes {
 		return false
 	}
+	if !this.Scope.EqualVT(that.Scope) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2344,6 +2356,9 @@ func (this *DescribeNodeResponse) EqualVT(that *DescribeNodeResponse) bool {
 		return false
 	}
 	if this.ReadStallMilliseconds != that.ReadStallMilliseconds {
+		return false
+	}
+	if !this.Scope.EqualVT(that.Scope) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3505,6 +3520,23 @@ func (this *RemoveNodesRequest) EqualVT(that *RemoveNodesRequest) bool {
 			}
 			if q == nil {
 				q = &RecoveredGroup{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.ClosingRestores) != len(that.ClosingRestores) {
+		return false
+	}
+	for i, vx := range this.ClosingRestores {
+		vy := that.ClosingRestores[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Restore{}
+			}
+			if q == nil {
+				q = &Restore{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -4753,6 +4785,16 @@ func (m *DescribeNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Scope != nil {
+		size, err := m.Scope.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.AllMovedNodes {
 		i--
 		if m.AllMovedNodes {
@@ -5006,6 +5048,18 @@ func (m *DescribeNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Scope != nil {
+		size, err := m.Scope.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.ReadStallMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadStallMilliseconds))
@@ -7213,6 +7267,18 @@ func (m *RemoveNodesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ClosingRestores) > 0 {
+		for iNdEx := len(m.ClosingRestores) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ClosingRestores[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if len(m.Groups) > 0 {
 		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Groups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -7831,6 +7897,10 @@ func (m *DescribeNodeRequest) SizeVT() (n int) {
 	if m.AllMovedNodes {
 		n += 2
 	}
+	if m.Scope != nil {
+		l = m.Scope.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7941,6 +8011,10 @@ func (m *DescribeNodeResponse) SizeVT() (n int) {
 	}
 	if m.ReadStallMilliseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadStallMilliseconds))
+	}
+	if m.Scope != nil {
+		l = m.Scope.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8765,6 +8839,12 @@ func (m *RemoveNodesRequest) SizeVT() (n int) {
 	}
 	if len(m.Groups) > 0 {
 		for _, e := range m.Groups {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ClosingRestores) > 0 {
+		for _, e := range m.ClosingRestores {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -12152,6 +12232,42 @@ func (m *DescribeNodeRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.AllMovedNodes = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scope", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Scope == nil {
+				m.Scope = &InspectRestoreRequest{}
+			}
+			if err := m.Scope.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13094,6 +13210,42 @@ func (m *DescribeNodeResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 49:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scope", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Scope == nil {
+				m.Scope = &InspectRestoreResponse{}
+			}
+			if err := m.Scope.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18877,6 +19029,40 @@ func (m *RemoveNodesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Groups = append(m.Groups, &RecoveredGroup{})
 			if err := m.Groups[len(m.Groups)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosingRestores", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClosingRestores = append(m.ClosingRestores, &Restore{})
+			if err := m.ClosingRestores[len(m.ClosingRestores)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -774,9 +774,12 @@ type InspectRestoreResponse struct {
 	HasRegisters bool     `protobuf:"varint,3,opt,name=has_registers,json=hasRegisters,proto3" json:"has_registers,omitempty"`
 	ErasedOrgs   []string `protobuf:"bytes,4,rep,name=erased_orgs,json=erasedOrgs,proto3" json:"erased_orgs,omitempty"`
 	// The partition's closed scopes whose restores its configuration lacks.
-	Orphans       []*RestoreProgress `protobuf:"bytes,5,rep,name=orphans,proto3" json:"orphans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Orphans []*RestoreProgress `protobuf:"bytes,5,rep,name=orphans,proto3" json:"orphans,omitempty"`
+	// The restore that has closed this scope or all organizations, if there is one.
+	ClosingRestoreId      string `protobuf:"bytes,6,opt,name=closing_restore_id,json=closingRestoreId,proto3" json:"closing_restore_id,omitempty"`
+	ConfigurationRevision uint64 `protobuf:"varint,7,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *InspectRestoreResponse) Reset() {
@@ -844,6 +847,20 @@ func (x *InspectRestoreResponse) GetOrphans() []*RestoreProgress {
 	return nil
 }
 
+func (x *InspectRestoreResponse) GetClosingRestoreId() string {
+	if x != nil {
+		return x.ClosingRestoreId
+	}
+	return ""
+}
+
+func (x *InspectRestoreResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
+}
+
 var File_restore_calls_proto protoreflect.FileDescriptor
 
 const file_restore_calls_proto_rawDesc = "" +
@@ -899,14 +916,16 @@ const file_restore_calls_proto_rawDesc = "" +
 	"\rhas_more_work\x18\x03 \x01(\bR\vhasMoreWork\"L\n" +
 	"\x15InspectRestoreRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
-	"\x03org\x18\x02 \x01(\tR\x03org\"\x80\x02\n" +
+	"\x03org\x18\x02 \x01(\tR\x03org\"\xe5\x02\n" +
 	"\x16InspectRestoreResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x129\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1d.genswitch.v1.RestoreProgressR\bprogress\x12#\n" +
 	"\rhas_registers\x18\x03 \x01(\bR\fhasRegisters\x12\x1f\n" +
 	"\verased_orgs\x18\x04 \x03(\tR\n" +
 	"erasedOrgs\x127\n" +
-	"\aorphans\x18\x05 \x03(\v2\x1d.genswitch.v1.RestoreProgressR\aorphansB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\aorphans\x18\x05 \x03(\v2\x1d.genswitch.v1.RestoreProgressR\aorphans\x12,\n" +
+	"\x12closing_restore_id\x18\x06 \x01(\tR\x10closingRestoreId\x125\n" +
+	"\x16configuration_revision\x18\a \x01(\x04R\x15configurationRevisionB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_restore_calls_proto_rawDescOnce sync.Once

@@ -311,6 +311,8 @@ func (m *InspectRestoreResponse) CloneVT() *InspectRestoreResponse {
 	r.Range = m.Range.CloneVT()
 	r.Progress = m.Progress.CloneVT()
 	r.HasRegisters = m.HasRegisters
+	r.ClosingRestoreId = m.ClosingRestoreId
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if rhs := m.ErasedOrgs; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -799,6 +801,12 @@ func (this *InspectRestoreResponse) EqualVT(that *InspectRestoreResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.ClosingRestoreId != that.ClosingRestoreId {
+		return false
+	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1566,6 +1574,18 @@ func (m *InspectRestoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.ClosingRestoreId) > 0 {
+		i -= len(m.ClosingRestoreId)
+		copy(dAtA[i:], m.ClosingRestoreId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClosingRestoreId)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.Orphans) > 0 {
 		for iNdEx := len(m.Orphans) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Orphans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1932,6 +1952,13 @@ func (m *InspectRestoreResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.ClosingRestoreId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3785,6 +3812,57 @@ func (m *InspectRestoreResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosingRestoreId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClosingRestoreId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

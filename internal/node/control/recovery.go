@@ -72,6 +72,7 @@ func applyRecovery(next *pb.ClusterMap, request *pb.RemoveNodesRequest) error {
 	isNewRecovery := next.Configuration.RecoveryNumber < request.RecoveryNumber
 	if skipLostCounters(next, request.RecoveryNumber); isNewRecovery {
 		restore.ReleaseClosedScopes(next)
+		restore.AddClosingRestores(next, request.ClosingRestores)
 	}
 	// A partition that still needs such an end stays closed, until FinishRecovery gives it a new restore.
 	next.Configuration.EndedRestoreIds = slices.DeleteFunc(slices.Clone(next.Configuration.EndedRestoreIds), func(id string) bool {

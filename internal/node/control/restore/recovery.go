@@ -100,7 +100,7 @@ func getLoadedUpload(m *pb.ClusterMap, org string, reply *pb.InspectRestoreRespo
 	return math.MaxUint64
 }
 
-// lacksMemberships reports whether adoptClosedScope has found outdated memberships for restore, which may be nil, and no request has accepted that.
+// lacksMemberships reports whether a recovery has found outdated memberships for restore, which may be nil, and no request has accepted that.
 // No other restore has a CommitTime without a backup.
 func lacksMemberships(restore *pb.Restore) bool {
 	return restore.GetCommitTime() != 0 && restore.BackupCount == 0
@@ -221,10 +221,14 @@ func getLastEndRevision(m *pb.ClusterMap) uint64 {
 	return m.EndedRestores[len(m.EndedRestores)-1].EndRevision
 }
 
-// isAdopted reports whether running is from adoptClosedScope or FailRestoresOfRecreatedPartition. No other has a backup or a failure without an upload.
+// isAdopted reports whether running is from adoptClosedScope, PlanClosingRestore or FailRestoresOfRecreatedPartition. No other has a backup or a failure without an upload.
 // A field for that would be unknown to the partitions of cluster version 1.
 func isAdopted(running *pb.Restore) bool {
 	return running.UploadNumber == 0 && (running.BackupCount > 0 || running.Failure != "")
+}
+
+func newRecoveredRestoreID(next *pb.ClusterMap) string {
+	return fmt.Sprintf("recovered-%d-%d", next.Version, len(next.Configuration.Restores))
 }
 
 // adoptClosedScope repeats a cancellation unless that deletes the memberships of open documents, and allows the repetition of an activation unless one of
@@ -233,7 +237,7 @@ func adoptClosedScope(next *pb.ClusterMap, orphan *pb.RestoreProgress, orphans [
 	if checkScopeIsFree(next, orphan.Org) != nil {
 		return
 	}
-	adopted := &pb.Restore{Id: fmt.Sprintf("recovered-%d-%d", next.Version, len(next.Configuration.Restores)), Org: orphan.Org, Phase: phaseIdle}
+	adopted := &pb.Restore{Id: newRecoveredRestoreID(next), Org: orphan.Org, Phase: phaseIdle}
 	isPartial := slices.ContainsFunc(orphans, func(other *pb.RestoreProgress) bool {
 		return other.Org == orphan.Org && len(other.Streams) > 0 && !other.IsStaging
 	})

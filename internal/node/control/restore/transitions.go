@@ -60,11 +60,19 @@ func reportRestore(m *pb.ClusterMap, restore *pb.Restore) *pb.Restore {
 	return reported
 }
 
-func checkScopeIsFree(m *pb.ClusterMap, org string) error {
+// findOverlappingRestore returns a running restore that overlaps the scope of org, or nil.
+func findOverlappingRestore(m *pb.ClusterMap, org string) *pb.Restore {
 	for _, other := range m.Configuration.Restores {
 		if keyspace.GetScopeRange(other.Org).Overlaps(keyspace.GetScopeRange(org)) {
-			return newConflict("restore %q of %s has not ended: activate or cancel it first", other.Id, backup.DescribeScope(other.Org))
+			return other
 		}
+	}
+	return nil
+}
+
+func checkScopeIsFree(m *pb.ClusterMap, org string) error {
+	if other := findOverlappingRestore(m, org); other != nil {
+		return newConflict("restore %q of %s has not ended: activate or cancel it first", other.Id, backup.DescribeScope(other.Org))
 	}
 	if len(m.Configuration.Restores) >= maxRunningCount {
 		return newConflict("the limit is %d restores at a time: activate or cancel one first", maxRunningCount)

@@ -149,8 +149,11 @@ func InspectScope(reader store.Reader, id keyspace.PartitionID, org string) (*pb
 	} else if configuration == nil {
 		return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is being replaced on this node", id)
 	}
-	response, keys := &pb.InspectRestoreResponse{Range: partition.Range}, keyspace.DecodeRange(partition.Range)
+	response, keys := &pb.InspectRestoreResponse{Range: partition.Range, ConfigurationRevision: configuration.Revision}, keyspace.DecodeRange(partition.Range)
 	for _, progress := range partition.Restores {
+		if progress.Org == org || progress.Org == "" {
+			response.ClosingRestoreId = progress.RestoreId
+		}
 		if findRestore(configuration, progress.RestoreId) == nil && keyspace.GetScopeRange(progress.Org).Overlaps(keys) {
 			response.Orphans = append(response.Orphans, progress)
 		}
