@@ -42,7 +42,9 @@ func FormatRestore(restore *pb.Restore, progress *pb.UploadProgress) api.Restore
 		ErasedOrgCount: int64(restore.ErasedOrgCount), Warning: restore.Warning,
 	}
 	if restore.BackupCount > 0 {
-		formatted.CommittedAt = time.Unix(restore.CommitTime, 0).UTC()
+		if restore.CommitTime > 1 { // A recovery sets 0 or 1 if it does not know the time.
+			formatted.CommittedAt = time.Unix(restore.CommitTime, 0).UTC()
+		}
 	} else if formatted.State == api.RestoreStandby {
 		formatted.State = api.RestoreEmpty
 	}
