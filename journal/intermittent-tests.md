@@ -57,3 +57,9 @@ The scripts of known bugs ran ten at a time on five such cores, and each was sto
 | Test | Cause | Change |
 | --- | --- | --- |
 | `client_bulk_times_out_before_router` | It needs 142 of its 250 s on idle cores, so it cannot pass on cores of half the speed. | `TestDefaultClientFinishesBulkRequestThatReachesTheRoutersDeadline` sends 26 MiB with the default client, on a fake clock, to a stub that answers at the router's deadline. It fails without the fix. The script runs only by name. |
+| Scripts that run `recover` | They slept 2 to 5 s for the survivor's start, and `recover` exits with 4 if no node answers. | `recover_without` waits until each running survivor has logged that it serves. |
+| Scripts with OpenSearch | It took over 90 s to start. | It gets 300 s. |
+| `missed_empty_backup_forces_erasure`, `recover_after_activation_leaves_restore_closed`, `repeated_restore_refuses_piped_chain` | By reading: they waited 3 to 5 s for a state that their bugs prevent forever. | They wait up to 30 s. |
+| `organization_restores_starve_backups`, `long_query_memory_grows_with_partitions`, `huge_token_passages_exceed_node_memory` | They measure time or memory, or need an answer within the router's timeout. | The limits stay. They run at the end, on a quiet machine. |
+
+The runner also starts half of its concurrent cases only while cores are idle. It still never repeats a fixed case that has failed.

@@ -23,6 +23,9 @@ RELEASED_COMMITS = ("3b1351c", "6ac343d", "a47f7d4", "5489277e")
 CASE_TIMEOUT_SECONDS = 900
 CLEANUP_TIMEOUT_SECONDS = 60
 CORES_PER_CASE, CORES_PER_TIMED_CASE = 2, 10
+# Half of the concurrent cases start only while this share of the cores' time is idle. On a VM, steal time is not idle.
+MIN_IDLE_SHARE, MIN_TIMED_IDLE_SHARE = 0.35, 0.7
+IDLE_SAMPLE_SECONDS = 0.15
 
 
 class Outcome(StrEnum):
@@ -76,9 +79,28 @@ def build_binaries(directory: Path) -> dict[str, str]:
         source_directory = source_directories[f"GENSWITCH_{commit.upper()}_BINARY"] = directory / commit
         source_directory.mkdir()
         subprocess.run(["tar", "-x", "-C", source_directory], input=subprocess.check_output(["git", "archive", commit], cwd=SOURCE_DIRECTORY), check=True)
-    for variable, source_directory in source_directories.items():
-        subprocess.run(["go", "build", "-trimpath", "-buildvcs=false", "-o", directory / variable, "./cmd/genswitch"], cwd=source_directory, check=True)
-    return {variable: str(directory / variable) for variable in source_directories}
+
+    def build_binary(variable: str) -> tuple[str, str]:
+        subprocess.run(["go", "build", "-trimpath", "-buildvcs=false", "-o", directory / variable, "./cmd/genswitch"], cwd=source_directories[variable], check=True)
+        return variable, str(directory / variable)
+
+    # The first build compiles the dependencies, which the others share.
+    first_variable, *other_variables = source_directories
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        return dict([build_binary(first_variable), *executor.map(build_binary, other_variables)])
+
+
+def measure_idle_share() -> float:
+    """Returns the share of IDLE_SAMPLE_SECONDS in which the allowed cores were idle or waited for a disk."""
+    core_names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+
+    def read_idle_seconds() -> float:
+        rows = map(str.split, Path("/proc/stat").read_text().splitlines())
+        return sum(int(row[4]) + int(row[5]) for row in rows if row[0] in core_names) / os.sysconf("SC_CLK_TCK")
+
+    start_time, start_idle_seconds = time.monotonic(), read_idle_seconds()
+    time.sleep(IDLE_SAMPLE_SECONDS)
+    return (read_idle_seconds() - start_idle_seconds) / (time.monotonic() - start_time) / len(core_names)
 
 
 @dataclass
@@ -117,9 +139,20 @@ class Runner:
         print(f"{case.name} ({time.monotonic() - start_time:.0f} s): {outcome}, {verdict}{log_tail}", flush=True)
         return verdict
 
-    def run_cases(self, cases: list[Case], cores_per_case: int, is_last_attempt: bool) -> dict[str, Verdict]:
-        with concurrent.futures.ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // cores_per_case)) as executor:
-            return dict(executor.map(lambda case: (case.name, self.run_case(case, is_last_attempt)), cases))
+    def run_cases(self, cases: list[Case], cores_per_case: int, min_idle_share: float, is_last_attempt: bool) -> dict[str, Verdict]:
+        max_running_count = max(1, len(os.sched_getaffinity(0)) // cores_per_case)
+        futures: dict[str, concurrent.futures.Future[Verdict]] = {}
+
+        def wait_for_capacity() -> None:
+            while (running_count := sum(not future.done() for future in futures.values())) >= max_running_count / 2:
+                if measure_idle_share() >= min_idle_share and running_count < max_running_count:
+                    return
+
+        with concurrent.futures.ThreadPoolExecutor(max_running_count) as executor:
+            for case in cases:
+                wait_for_capacity()
+                futures[case.name] = executor.submit(self.run_case, case, is_last_attempt)
+        return {name: future.result() for name, future in futures.items()}
 
 
 def main() -> int:
@@ -137,9 +170,9 @@ def main() -> int:
         environment = os.environ | build_binaries(directory) | {"GENSWITCH_SOURCE": str(SOURCE_DIRECTORY), "PYTHONDONTWRITEBYTECODE": "1"}
         runner = Runner(directory, environment, arguments.control, bool(arguments.names))
         timed_cases = [case for case in cases if case.is_fixed and case.depends_on_timing]
-        verdicts = runner.run_cases([case for case in cases if case not in timed_cases], CORES_PER_CASE, is_last_attempt=False)
+        verdicts = runner.run_cases([case for case in cases if case not in timed_cases], CORES_PER_CASE, MIN_IDLE_SHARE, is_last_attempt=False)
         repeated_cases = [case for case in cases if verdicts.get(case.name) == Verdict.INCONCLUSIVE and not case.depends_on_timing]
-        verdicts |= runner.run_cases(timed_cases + repeated_cases, CORES_PER_TIMED_CASE, is_last_attempt=True)
+        verdicts |= runner.run_cases(timed_cases + repeated_cases, CORES_PER_TIMED_CASE, MIN_TIMED_IDLE_SHARE, is_last_attempt=True)
     print(", ".join(f"{count} {verdict}" for verdict, count in Counter(verdicts.values()).items()))
     if unexpected_names := [name for name, verdict in verdicts.items() if verdict == Verdict.UNEXPECTED]:
         print(f"--- FAIL: {' '.join(unexpected_names)}")

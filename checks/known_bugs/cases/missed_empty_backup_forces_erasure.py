@@ -35,7 +35,7 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
             log_event("export:", standby.run_command("export", "acme.ndjson", "--org", "acme", "--timeout", "3s"))
             log_event("backup create:", standby.run_command("backup", "create", f"file://{directory}/promoted", "--timeout", "3s"))
             log_event("repeated restore:", standby.run_command("restore", url, "--activate", "--timeout", "3s"))
-        poll_until(lambda: count_readable_documents(standby, "ann") == DOCUMENT_COUNT, 5)
+        poll_until(lambda: count_readable_documents(standby, "ann") == DOCUMENT_COUNT, 30)
         return {"ann": DOCUMENT_COUNT, "eve": 0}, {user: count_readable_documents(standby, user) for user in ("ann", "eve")}
 
 

@@ -31,7 +31,7 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         if (result := target.run_command("restore", "activate"))[0] != 0:
             log_event("restore activate:", result)
             log_event("with --accept-data-loss:", target.run_command("restore", "activate", "--accept-data-loss"))
-        poll_until(lambda: count_readable_documents(target, "ann") == DOCUMENT_COUNT, 5)
+        poll_until(lambda: count_readable_documents(target, "ann") == DOCUMENT_COUNT, 30)
         return {"ann": DOCUMENT_COUNT, "eve": 0}, {user: count_readable_documents(target, user) for user in ("ann", "eve")}
 
 

@@ -25,7 +25,7 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         assert exit_code == 1 and "A repeated command resumes" in output
         exit_code, output = target.run_command("restore", "-", "--activate", input=chain)
         log_event("complete input:", exit_code, output)
-        poll_until(lambda: target.summarize_search()[2:3] == ("stale=False",), 3)
+        poll_until(lambda: target.summarize_search()[2:3] == ("stale=False",), 30)
         return (0, (200, "g1", "stale=False", [("t-1", 2)])), (exit_code, target.summarize_search())
 
 
