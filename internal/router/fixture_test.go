@@ -42,6 +42,7 @@ type fakeNode struct {
 	onWrite           func(*pb.WriteRequest) (*pb.WriteResponse, error)
 	onAppend          func(*pb.AppendRequest) (*pb.AppendResponse, error)
 	onGetDocument     func(*pb.GetDocumentRequest) (*pb.GetDocumentResponse, error)
+	onGetACL          func(*pb.GetACLRequest) (*pb.GetACLResponse, error)
 	onSearch          func(*fakeSearch) (*pb.SearchResponse, error)
 	onStatistics      func(*fakeSearch) (*pb.PartitionStatistics, error)
 	onRead            func(*pb.PartitionRead) (timestamp uint64)
@@ -77,8 +78,11 @@ func (*fakeNode) GetRegister(context.Context, *pb.GetRegisterRequest) (*pb.Regis
 	return &pb.RegisterStatus{}, nil
 }
 
-func (*fakeNode) GetACL(context.Context, *pb.GetACLRequest) (*pb.GetACLResponse, error) {
-	return &pb.GetACLResponse{Acl: &pb.ACL{Version: 1, Allow: []string{"user:stored"}}}, nil
+func (n *fakeNode) GetACL(_ context.Context, r *pb.GetACLRequest) (*pb.GetACLResponse, error) {
+	if n.onGetACL == nil {
+		return &pb.GetACLResponse{Acl: &pb.ACL{Version: 1, Allow: []string{"user:stored"}}}, nil
+	}
+	return runScript(n, &n.onGetACL, r)
 }
 
 func (n *fakeNode) ResolveUser(_ context.Context, r *pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {

@@ -143,16 +143,16 @@ func TestHugeTokenIsReservedBeforeItsAnalysis(t *testing.T) {
 	query, expected := parseFoldingQuery(t, "ticket"), errors.New("no memory")
 	for _, start := range []string{"ticket ", "ticket" + generateSerialNumbers(40_000) + " "} {
 		title := []byte(start + strings.Repeat("\ufdfa", 500_000))
-		largeReservationCount := 0
+		largeReservationCount, lastReservedBytes := 0, int64(0)
 		highlights, err := query.HighlightTitle(title, document.PlainText, TextBudget{ReserveMemory: func(byteCount int64) error {
-			if byteCount > 40<<20 {
+			if lastReservedBytes = byteCount; byteCount > 40<<20 {
 				largeReservationCount++
 			}
 			return nil
 		}})
 		require.NoError(t, err)
 		require.Equal(t, [][2]int{{0, 6}}, highlights)
-		require.Positive(t, largeReservationCount)
+		require.Greater(t, lastReservedBytes, int64(40<<20))
 		for refusedIndex := range largeReservationCount {
 			index := -1
 			_, err = query.HighlightTitle(title, document.PlainText, TextBudget{ReserveMemory: func(byteCount int64) error {

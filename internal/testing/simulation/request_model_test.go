@@ -26,6 +26,8 @@ type requestModel struct {
 	refusedEdits map[string][]client.Operation
 	// statuses has the code of the lines that are withheld after a conflict, or after a refused edit that may get one.
 	statuses map[string]string
+	// hasFailedEdit is set by an edit with 409. Its record was not refused, so no later edit was refused before that failure.
+	hasFailedEdit map[string]bool
 }
 
 // getWithheldCode returns "" unless line follows such a line. A membership change is then withheld only if it may revoke.
@@ -79,7 +81,7 @@ func (r requestModel) refuseEdit(line client.Operation, item client.BulkItem, la
 // checkRequest applies lines and compares their outcomes with items. The cluster chooses which edits get 429, and
 // whether to write those of their ACLs that change nobody's access. The model decides everything else.
 func (m orgModel) checkRequest(lines []client.Operation, items []client.BulkItem) (mismatch error) {
-	r := requestModel{m, map[string][]client.Operation{}, map[string]string{}}
+	r := requestModel{m, map[string][]client.Operation{}, map[string]string{}, map[string]bool{}}
 	for index, line := range lines {
 		item := items[index]
 		expected, err := outcome{result: r.getWithheldCode(line)}, error(nil)
@@ -88,7 +90,7 @@ func (m orgModel) checkRequest(lines []client.Operation, items []client.BulkItem
 			return errAmbiguousState
 		case expected.result != "" && isEdit(line) && slices.ContainsFunc(lines[index+1:], isMembership) && len(r.refusedEdits) > 0:
 			return errAmbiguousState // The edit may have been refused, and so awaited, before the earlier line failed.
-		case expected.result != "" && line.ACL != nil && !item.Closed:
+		case expected.result != "" && line.ACL != nil && (r.hasFailedEdit[line.ID] || !item.Closed):
 			// Unless the edit was refused before the earlier line failed, only a narrower ACL closes its register.
 			m.withholdLine(client.Operation{Op: client.OpSetACL, ID: line.ID, Version: line.ACL.Version, Allow: line.ACL.Allow, Deny: line.ACL.Deny, Epoch: line.ACL.Epoch})
 		case expected.result != "":
@@ -107,6 +109,7 @@ func (m orgModel) checkRequest(lines []client.Operation, items []client.BulkItem
 		default:
 			if expected = m.writeLine(line, r.refusedEdits[line.ID]...); expected.result == conflict || expected.result == fenced && m.getRetryVersions(line) != (editVersions{}) {
 				r.addStatus(line.ID, client.CodeWithheld)
+				r.hasFailedEdit[line.ID] = isEdit(line)
 			}
 		}
 		actual := outcome{cmp.Or(item.Code, item.Result), item.ACLResult}

@@ -223,7 +223,7 @@ func TestWorkerIndexesLongTextsWhileTheRoundWaitsForALargeOne(t *testing.T) {
 	f.applyOperation(storetest.NewPut(org, "attachment", 1, strings.Repeat(" ", maxInlineRoundBytes), nil))
 	r, _ := o.planRound()
 	for i := range maxOvertakingTaskCount + 1 {
-		f.applyOperation(storetest.NewPut(org, fmt.Sprint("after", i), 1, strings.Repeat(" ", MinSlowTextBytes<<min(i, 3)), nil))
+		f.applyOperation(storetest.NewPut(org, fmt.Sprint("after", i), 1, strings.Repeat(" ", min(MinSlowTextBytes<<i, maxInlineRoundBytes-int(getCost(catalog.Entry{})))), nil))
 	}
 	ordinals := append(o.subscription.ListPendingOrdinals(10), r.missing...)
 	f.applyOperation(storetest.NewPut(org, "later attachment", 1, strings.Repeat(" ", maxInlineRoundBytes), nil))
