@@ -47,3 +47,17 @@ func TestReplacedSchedulePrunesNothing(t *testing.T) {
 		require.Len(t, f.findObjects("backups/*"), 2-expectedCount)
 	}
 }
+
+// The last two backups of each case are recent, and the one before them was taken with a clock that was 30 days late.
+func TestWrongClockOfOneBackupPrunesNoRecentBackup(t *testing.T) {
+	const month = 30 * 24 * time.Hour
+	for firstAge, expectedCount := range map[time.Duration]uint64{time.Hour: 0, -time.Hour: 0, month: 3, -month: 3} {
+		f := newFixture(t)
+		for index, age := range []time.Duration{firstAge, firstAge, month, 0, 0} {
+			f.addBackup(uint64(index+1), uint64(index+1), age)
+		}
+		prunedCount, err := f.newJob().pruneBackups(t.Context(), 168*3600, func(minSequence uint64) (uint64, error) { return minSequence, nil })
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, prunedCount, "firstAge=%s", firstAge)
+	}
+}
