@@ -93,6 +93,24 @@ func testDenialOrigins(t *testing.T, source *url.URL) {
 	require.Contains(t, importIndex(t, source.String(), "origins --field lowercase=deny:user", exitRefused), "0 values at lowercase for the deny list, expected 1")
 }
 
+func testRemovedCopy(t *testing.T, source *url.URL) {
+	putJSON(t, source.String()+"/copied", `{"mappings": {"properties": {"origin": {"type": "keyword", "copy_to": ["keyword", "text", "indexed"]},
+		"keyword": {"type": "keyword"}, "text": {"type": "text"}, "indexed": {"type": "keyword", "doc_values": false}, "stored": {"type": "text", "index": false}}}}`)
+	putJSON(t, source.String()+"/copied/_doc/1", `{"origin": "ann", "stored": "bo"}`)
+	putJSON(t, source.String()+"/copied/_doc/2", `{"text": [], "indexed": null}`)
+	putJSON(t, source.String()+"/copied/_mapping", `{"properties": {"origin": {"type": "keyword"}}}`)
+	for path, expected := range map[string]string{"keyword": "ann", "stored": "bo"} {
+		getCountByLine := startBulkRecorder(t)
+		importIndex(t, source.String(), "copied --field "+path+"=deny:user", exitSuccess)
+		require.Contains(t, strings.Join(slices.Collect(maps.Keys(getCountByLine())), "\n"), `"deny":["user:`+expected+`"]`)
+	}
+	for _, path := range []string{"text", "indexed"} {
+		getCountByLine := startBulkRecorder(t)
+		require.Contains(t, importIndex(t, source.String(), "copied --field "+path+"=deny:user", exitPartial), "restore that copy_to")
+		require.Len(t, getCountByLine(), 1)
+	}
+}
+
 func testComputedDenials(t *testing.T, source *url.URL) {
 	putJSON(t, source.String()+"/computed", `{"mappings": {"derived": {"derived": {"type": "keyword", "script": {"source": "emit(doc['name'].value)"}}}, "properties": {
 		"name": {"type": "keyword"}, "constant": {"type": "constant_keyword", "value": "bo"}, "stemmed": {"type": "text", "analyzer": "english"}}}}`)

@@ -110,6 +110,7 @@ func TestImportFromOpenSearch(t *testing.T) {
 		"ResumesWhileTheIndexChanges": testResumeWhileIndexChanges, "KeepsIndexedDenials": testIndexedDenials,
 		"ReadsShrunkIndex": testShrunkIndex, "RefreshesFirst": testUnrefreshedIndex, "FailsIfAliasMoves": testMovedAlias,
 		"ReadsDenialOrigins": testDenialOrigins, "ReadsRawSources": testRawSources, "ReadsComputedDenials": testComputedDenials,
+		"NoticesRemovedCopy": testRemovedCopy,
 	} {
 		t.Run(name, func(t *testing.T) { runTest(t, source) })
 	}

@@ -38,8 +38,9 @@ type hitJSON struct {
 	Routing jsontext.Value `json:"_routing"`
 	Version jsontext.Value `json:"_version"`
 	Source  jsontext.Value `json:"_source"`
-	// Fields has what the index has at the deny paths.
-	Fields map[string]jsontext.Value `json:"fields"`
+	// Fields and MatchedQueries show what the index has at the deny paths.
+	Fields         map[string]jsontext.Value `json:"fields"`
+	MatchedQueries jsontext.Value            `json:"matched_queries"`
 }
 
 // flatHit has the strings, numbers and booleans of a hit by their dotted paths. An array adds nothing to a path.

@@ -16,9 +16,11 @@ import (
 // addIndexedDenials adds what OpenSearch has indexed at each deny path to the values of _source, since its filters have used that. It
 // differs for a multi-field, an alias, a target of copy_to, a normalizer, a null_value and a number in a string.
 func (h *flatHit) addIndexedDenials(hit *hitJSON) error {
+	var matchedPaths []string
+	_ = json.Unmarshal(hit.MatchedQueries, &matchedPaths, lenientStrings) // Only a hit from a file has another form.
 	for _, next := range h.mapping.rules {
 		if next.field == fieldDeny {
-			if err := h.addDenials(next, hit.Fields[next.path]); err != nil {
+			if err := h.addDenials(next, hit.Fields[next.path], slices.Contains(matchedPaths, next.path)); err != nil {
 				return err
 			}
 		}
@@ -27,7 +29,8 @@ func (h *flatHit) addIndexedDenials(hit *hitJSON) error {
 }
 
 // addDenials reads the origins of a deny path, and indexedList, which is nil or its entry in the hit's fields.
-func (h *flatHit) addDenials(deny rule, indexedList jsontext.Value) error {
+// hasMatched means that the hit has matched the query that is named after the path.
+func (h *flatHit) addDenials(deny rule, indexedList jsontext.Value, hasMatched bool) error {
 	path, field := deny.path, h.mapping.denyFields[deny.path]
 	var indexed, added []jsontext.Value
 	if indexedList != nil {
@@ -51,6 +54,9 @@ func (h *flatHit) addDenials(deny rule, indexedList jsontext.Value) error {
 	expectedCount := storedCount
 	if hasNull && field.hasNullValue {
 		expectedCount++
+	}
+	if field.needsExistsQuery && hasMatched && expectedCount+len(indexed) == 0 {
+		return fmt.Errorf("the index has a value at %s for the deny list that _source lacks, as from a copy_to that the mapping no longer has; restore that copy_to", path)
 	}
 	if field.needsEachValue && len(indexed) < expectedCount {
 		return fmt.Errorf("the hit's fields have %d values at %s for the deny list, expected %d", len(indexed), path, expectedCount)

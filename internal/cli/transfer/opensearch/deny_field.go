@@ -30,6 +30,8 @@ type denyField struct {
 	hasExcludedOrigin bool
 	// needsEachValue is true if the field changes its values, and only the parameter fields returns the results.
 	needsEachValue, hasNullValue bool
+	// needsExistsQuery is true if a hit shows only _source, although the field keeps the values of a copy_to that the mapping has lost.
+	needsExistsQuery bool
 	// isAnalyzed is true if the standard analyzer divides and lowercases the values.
 	isAnalyzed bool
 }
@@ -109,6 +111,7 @@ func (x *Index) resolveDenyPaths(ctx context.Context, mapping Mapping, settings 
 			return mapping, fmt.Errorf("the deny list cannot be read from %q of index %q: _source omits its values, and the hits have no doc values for it", path, x.Name)
 		case !isFlat:
 			field.parameter = "fields"
+			field.needsExistsQuery = !isNested && definition.Type != ""
 			field.needsEachValue = isScalar && definition.Type != "keyword" || definition.derivesValues()
 		}
 		mapping.denyFields[path] = field

@@ -91,13 +91,17 @@ func (r *shardReader) readPage(ctx context.Context, cursor Cursor, hitCount int,
 	}
 	lastNumber := cursor.NextSequenceNumber - 1
 	alreadyRead := object{"bool": object{"filter": []object{{"term": object{"_seq_no": lastNumber}}, {"ids": object{"values": cursor.LastIDs}}}}}
+	query := object{"filter": object{"match_all": object{}}, "must_not": alreadyRead}
 	request := object{
 		"size": hitCount, "sort": "_seq_no", "search_after": []int64{lastNumber - 1}, "version": true, "track_total_hits": false, "explain": nodeID == "",
-		"query": object{"bool": object{"filter": object{"match_all": object{}}, "must_not": alreadyRead}},
+		"query": object{"bool": query},
 	}
 	for path, field := range r.mapping.denyFields {
 		if paths, _ := request[field.parameter].([]string); field.parameter != "" {
 			request[field.parameter] = append(paths, path)
+		}
+		if optional, _ := query["should"].([]object); field.needsExistsQuery {
+			query["should"] = append(optional, object{"exists": object{"field": path, "_name": path}})
 		}
 	}
 	return r.searchHits(ctx, url.Values{"preference": {preference}}, request)
