@@ -335,6 +335,16 @@ func TestEveryPutPrecedesALaterMembership(t *testing.T) {
 	require.NotContains(t, writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...)), "unavailable")
 }
 
+func TestOlderACLOfARefusedPutPassesNoNewerOne(t *testing.T) {
+	cluster := newSimulatedCluster(t)
+	cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 7, &pb.ACL{Version: 1}))
+	request := startUnlimitedBulk(cluster.newWriter())
+	request.RefuseEdits(errOverloaded)
+	lines := newLines(newPut(wholeOrg, "d", 7, &pb.ACL{Version: 3}), newPut(wholeOrg, "d", 7, &pb.ACL{Version: 2, Allow: []string{testUser}}), newPut(wholeOrg, "d", 7, &pb.ACL{Version: 4}))
+	cluster.afterOperation = func() { assert.False(t, cluster.registers.canRead(rowID{org: wholeOrg, id: "d"})) }
+	require.Equal(t, []string{"overloaded", "overloaded", "overloaded"}, writeLines(t, request, lines))
+}
+
 func TestRetriedPutPassesNoWithheldRevocation(t *testing.T) {
 	put, invalid := newPut(wholeOrg, "d", 2, &pb.ACL{Version: 2, Allow: []string{testUser}}), setInvalid(newPut(wholeOrg, "d", 1, nil))
 	// The importer sends the ACL of a put that an earlier request has refused.
