@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -85,5 +86,26 @@ func TestBacklogForAnUnavailablePartitionEnlargesTheWindow(t *testing.T) {
 		defer stop()
 		time.Sleep(time.Minute)
 		require.True(t, sender.window.tryAcquireBytes(maxRequestBytes))
+	})
+}
+
+// slowLink reads 64 KiB of a request every 5 s.
+type slowLink struct{}
+
+func (slowLink) RoundTrip(request *http.Request) (*http.Response, error) {
+	response := httptest.NewRecorder()
+	for err := error(nil); request.Body != nil && err == nil && sleepUnlessCanceled(request.Context(), 5*time.Second); {
+		_, err = io.CopyN(io.Discard, request.Body, 64<<10)
+	}
+	_, _ = response.WriteString(`{"items":[{"status":200}]}`)
+	return response.Result(), request.Context().Err()
+}
+
+func TestSingleLineMayTakeMinutesToTransfer(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		sender := feeder{window: newSendWindow(), search: client.New([]string{"http://router"}, "token", client.WithHTTPClient(&http.Client{Transport: slowLink{}}))}
+		items, err := sender.writeLines(t.Context(), []change{{line: make([]byte, 4<<20)}}, false)
+		require.NoError(t, err)
+		require.Len(t, items, 1)
 	})
 }

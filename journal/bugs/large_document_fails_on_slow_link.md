@@ -10,6 +10,6 @@
 
 **Test** `transfer.TestDocumentMayTakeMinutesToTransfer`, `progress.TestOnlyProgressExtendsNestedTimeouts`, and the case of this name.
 
-**Cost** With an unresponsive router, a command can take a minute longer to fail, since the socket's buffer counts as progress. The PostgreSQL feeder still allows a request one minute.
+**Cost** With an unresponsive router, a command can take a minute longer to fail, since the socket's buffer counts as progress. The PostgreSQL feeder [got its own fix](feeder_never_sends_slow_document.md).
 
 **Limit** The client sees only what its socket accepts. A local proxy can take megabytes at once, which must then arrive within a minute (`buffered_upload_times_out_while_it_progresses`).
