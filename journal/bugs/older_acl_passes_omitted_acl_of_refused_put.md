@@ -7,7 +7,8 @@
 **Cause** ACL 3 changed nobody's access, so it was left to the retry. Only a later `set_acl` made it mandatory.
 
 **Fix** So does a later put with an older ACL. A newer one does not, since that would hide each document that an overloaded request edits twice.
+In a later window of 50,000 lines, the older ACL is withheld with 429 instead. To write every ACL before the last window would hide all refused documents.
 
-**Test** `ingest.TestOlderACLOfARefusedPutPassesNoNewerOne`. The finder's script needs a real overload, so it is not kept.
+**Test** `ingest.TestOlderACLPassesNoACLOfARefusedPut`. With the finder's two scripts, the read now gets 404, although the second expects 200 for the older ACL. They need a real overload or a small disk, so they are not kept.
 
-**Limit** The two lines must be in one window of 50,000 lines. Otherwise ACL 3 is unacknowledged, as in separate requests, and ACL 2 holds until the retry.
+**Cost** The router keeps one version for each document whose ACL a request has omitted.

@@ -335,14 +335,27 @@ func TestEveryPutPrecedesALaterMembership(t *testing.T) {
 	require.NotContains(t, writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(operations...)), "unavailable")
 }
 
-func TestOlderACLOfARefusedPutPassesNoNewerOne(t *testing.T) {
-	cluster := newSimulatedCluster(t)
-	cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 7, &pb.ACL{Version: 1}))
-	request := startUnlimitedBulk(cluster.newWriter())
-	request.RefuseEdits(errOverloaded)
-	lines := newLines(newPut(wholeOrg, "d", 7, &pb.ACL{Version: 3}), newPut(wholeOrg, "d", 7, &pb.ACL{Version: 2, Allow: []string{testUser}}), newPut(wholeOrg, "d", 7, &pb.ACL{Version: 4}))
-	cluster.afterOperation = func() { assert.False(t, cluster.registers.canRead(rowID{org: wholeOrg, id: "d"})) }
-	require.Equal(t, []string{"overloaded", "overloaded", "overloaded"}, writeLines(t, request, lines))
+func TestOlderACLPassesNoACLOfARefusedPut(t *testing.T) {
+	for _, older := range []*pb.Operation{newPut(wholeOrg, "d", 7, &pb.ACL{Version: 2, Allow: []string{testUser}}), newSetACL(wholeOrg, "d", 2, testUser)} {
+		for variant := range 4 {
+			cluster, firstWindowCount := newSimulatedCluster(t), variant/2
+			cluster.configuration.ClusterVersion = uint32(1 + variant%2)
+			cluster.registers.applyOperation(t, newPut(wholeOrg, "d", 7, &pb.ACL{Version: 1}))
+			cluster.afterOperation = func() {
+				assert.False(t, cluster.registers.canRead(getRowID(older)), "%v in variant %d", older, variant)
+			}
+			request := startUnlimitedBulk(cluster.newWriter())
+			request.RefuseEdits(errOverloaded)
+			lines := newLines(newPut(wholeOrg, "d", 7, &pb.ACL{Version: 3}), older, newSetACL(wholeOrg, "other", 1))
+			codes := append(writeLines(t, request, lines[:firstWindowCount]), writeLines(t, request, lines[firstWindowCount:])...)
+			expected := []string{"overloaded", "overloaded", "applied"}
+			if older.Kind == kindSetACL && firstWindowCount == 0 {
+				expected[1] = "superseded"
+			}
+			require.Equal(t, expected, codes, "%v in variant %d", older, variant)
+			require.NoError(t, request.GetError())
+		}
+	}
 }
 
 func TestRetriedPutPassesNoWithheldRevocation(t *testing.T) {

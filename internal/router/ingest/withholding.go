@@ -19,6 +19,11 @@ func (r *Request) GetError() error { return r.err }
 // restrictStep returns what remains of s after the failed lines, which can be nothing. It requires mutex.
 func (f *failureTracker) restrictStep(s step) (_ step, mustWrite bool) {
 	f.promoteConflict(s.line)
+	if s.operation.Acl != nil && s.operation.Acl.Version < f.omittedACLVersions[s.key] {
+		// The newer ACL is of an earlier window, which precedesACL does not cover.
+		failure, _ := document.DescribeFailure(s.operation, s.line.Number-1, nil)
+		f.conflictingRefusals.AddFailure(failure)
+	}
 	s.operation = document.RestrictOperation(s.operation, s.line.Number, &f.failedLines)
 	if s.operation.Kind != kindPut || s.operation.Acl == nil {
 		// A put with an ACL is refused like the earlier edit, and its substitute closes more, since its retry writes that ACL.
@@ -57,7 +62,7 @@ func (r *Request) setWithheldError(line *Line) {
 	failure, mustFollow := r.failures.failedLines.FindFailure(document.DescribeLine(line.Operation, line.Number))
 	switch canRevoke := line.Operation.Acl != nil || isMembership(line.Operation); {
 	case !mustFollow && line.isWithheld && line.Err == nil:
-		line.Err = apierror.New(apierror.Overloaded, "the line must apply after a refused edit that may get a conflict")
+		line.Err = apierror.New(apierror.Overloaded, "the line must apply after a refused edit that may get a conflict or has a newer ACL")
 		if line.isRepeated {
 			line.Err = convertRefusalToUnavailable(line.Err)
 		}
