@@ -26,6 +26,9 @@ CORES_PER_CASE, CORES_PER_TIMED_CASE = 2, 10
 # Half of the concurrent cases start only while this share of the cores' time is idle. On a VM, steal time is not idle.
 MIN_IDLE_SHARE, MIN_TIMED_IDLE_SHARE = 0.35, 0.7
 IDLE_SAMPLE_SECONDS = 0.15
+# Above this share of steal time in the non-idle CPU time, a failed case with measures_speed has measured the host.
+MAX_STEAL_SHARE = 0.2
+CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")  # The columns of /proc/stat.
 
 
 class Outcome(StrEnum):
@@ -49,6 +52,7 @@ class Case:
     is_fixed: bool = False
     needs_root: bool = False
     depends_on_timing: bool = False
+    measures_speed: bool = False
     programs: list[str] = field(default_factory=list)
     only_by_name: str = ""
 
@@ -90,17 +94,25 @@ def build_binaries(directory: Path) -> dict[str, str]:
         return dict([build_binary(first_variable), *executor.map(build_binary, other_variables)])
 
 
+def read_cpu_ticks() -> Counter[str]:
+    """Returns the ticks since the boot that the allowed cores have spent in each of CPU_STATES."""
+    core_names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = [row for row in map(str.split, Path("/proc/stat").read_text().splitlines()) if row[0] in core_names]
+    return Counter({state: sum(int(row[column]) for row in rows) for column, state in enumerate(CPU_STATES, start=1)})
+
+
 def measure_idle_share() -> float:
     """Returns the share of IDLE_SAMPLE_SECONDS in which the allowed cores were idle or waited for a disk."""
-    core_names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
-
-    def read_idle_seconds() -> float:
-        rows = map(str.split, Path("/proc/stat").read_text().splitlines())
-        return sum(int(row[4]) + int(row[5]) for row in rows if row[0] in core_names) / os.sysconf("SC_CLK_TCK")
-
-    start_time, start_idle_seconds = time.monotonic(), read_idle_seconds()
+    start_ticks = read_cpu_ticks()
     time.sleep(IDLE_SAMPLE_SECONDS)
-    return (read_idle_seconds() - start_idle_seconds) / (time.monotonic() - start_time) / len(core_names)
+    ticks = read_cpu_ticks() - start_ticks
+    return (ticks["idle"] + ticks["iowait"]) / max(1, ticks.total())
+
+
+def measure_steal_share(start_ticks: Counter[str]) -> float:
+    """Returns the share of the non-idle CPU time since start_ticks that the hypervisor has given to other guests."""
+    ticks = read_cpu_ticks() - start_ticks
+    return ticks["steal"] / max(1, ticks.total() - ticks["idle"] - ticks["iowait"])
 
 
 @dataclass
@@ -123,20 +135,23 @@ class Runner:
         return {0: Outcome.PASSED, 1: Outcome.FAILED}.get(process.wait(), Outcome.MISSED)
 
     def run_case(self, case: Case, is_last_attempt: bool) -> Verdict:
-        """A script that misses its trigger, or an open bug that does not show, is inconclusive. A failure of a fixed case never is."""
+        """A script that misses its trigger, or an open bug that does not show, is inconclusive. So is a speed that is measured under steal time."""
         if reason := case.find_skip_reason(self.is_named):
             print(f"{case.name}: skipped, since {reason}", flush=True)
             return Verdict.SKIPPED
-        log_path, start_time = self.directory / f"{case.name}.log", time.monotonic()
+        log_path, start_time, start_ticks = self.directory / f"{case.name}.log", time.monotonic(), read_cpu_ticks()
         outcome, expected = self.run_script(case, log_path), Outcome.PASSED if self.is_control or case.is_fixed else Outcome.FAILED
+        steal_share = measure_steal_share(start_ticks)
         if outcome == expected:
             verdict = Verdict.EXPECTED
+        elif case.measures_speed and steal_share > MAX_STEAL_SHARE:
+            verdict = Verdict.INCONCLUSIVE
         elif outcome != Outcome.FAILED and (not is_last_attempt or case.depends_on_timing):
             verdict = Verdict.INCONCLUSIVE
         else:
             verdict = Verdict.UNEXPECTED
         log_tail = "" if verdict == Verdict.EXPECTED else "\n" + log_path.read_text(errors="replace")[-2000:]
-        print(f"{case.name} ({time.monotonic() - start_time:.0f} s): {outcome}, {verdict}{log_tail}", flush=True)
+        print(f"{case.name} ({time.monotonic() - start_time:.0f} s, {steal_share:.0%} steal time): {outcome}, {verdict}{log_tail}", flush=True)
         return verdict
 
     def run_cases(self, cases: list[Case], cores_per_case: int, min_idle_share: float, is_last_attempt: bool) -> dict[str, Verdict]:
