@@ -1,7 +1,7 @@
-# Why does a returning volume still delete the last intact copy of a text?
+# How does a returning volume keep the last intact copy of a text?
 
-`late_volume_loses_last_intact_text` is open. A text is damaged on two replicas, and the third node starts once without its volume. When the volume returns,
-the node deletes the only intact copy. With `--control`, where the node only stays down, the text is repaired.
+In `late_volume_loses_last_intact_text`, a text is damaged on two replicas, and the third node starts once without its volume. When the volume returned,
+the node deleted the only intact copy. With `--control`, where the node only stays down, the text is repaired.
 
 ## Cause
 
@@ -23,7 +23,26 @@ A snapshot that waits for the text is no fix either. That of 5489277e waits: the
 That run logged no `removing replica`, so step 3 alone suffices. Waiting would also bring back [a replica that never catches up](bugs/unreadable_text_keeps_replica_lagging.md),
 since no peer can tell an unmounted volume from a destroyed one.
 
-## What a fix needs
+## Decision: offer the texts that are known to be damaged
+
+The snapshot for the empty volume reads every text, so the other replicas usually know of the damage before the volume returns. Each store now remembers the keys that it could not read.
+Both deletions first ask for those keys, and send the texts. That needs no kept copy, so it changes neither the erasures nor the disk space, apart from a delay of at most 15 s.
+
+| Variant, one run each | Result |
+| --- | --- |
+| Five nodes, also with a paused one; three nodes with a paused peer | Repaired |
+| 40 damaged texts of 300 KB, in six partitions | Repaired |
+| An absence of 1 s, and of 3 s | Repaired |
+| One peer is killed and restarted during the absence | Repaired |
+| All nodes are killed right after the offer | Repaired |
+| The organization is erased during the absence | The text was sent, since erased texts stay in the table for 10 s. Within a minute, no text file had it. |
+| **Both peers restart just before the volume returns** | **Lost**, unless a read finds the damage again in time (`late_volume_loses_text_after_peers_restart`) |
+
+The text is also lost if no snapshot, read or verifier has reached it yet, if the nodes that know of it do not answer within 2 s or cannot write it, or if the offering node stops during the offer of a removed replica.
+
+Rejected: a peer that reads all texts of the range when asked. A returning node removes all its replicas at once, so unpaced reads would delay searches, and paced ones would keep unredacted replicas beyond the bound of an erasure.
+
+## What a complete fix needs
 
 This design was not built.
 

@@ -36,7 +36,7 @@ const unknownNodeID clustermap.NodeID = 0
 
 // deleteDiscardedOnceUnneeded frees the data of earlier identities once no group can need it. It must
 // return before the member's own identity is discarded, which uses the same directory.
-func (m *member) deleteDiscardedOnceUnneeded(ctx context.Context, keepRedacted func(context.Context)) {
+func (m *member) deleteDiscardedOnceUnneeded(ctx context.Context, keepRedacted, offerTexts func(context.Context)) {
 	ids, err := m.directory.listDiscardedIdentities()
 	for m.waitForDeletionRetry(ctx, err) {
 		ids, err = m.directory.listDiscardedIdentities()
@@ -45,6 +45,9 @@ func (m *member) deleteDiscardedOnceUnneeded(ctx context.Context, keepRedacted f
 		return
 	}
 	if !m.keepDiscardedWhileNeeded(ctx, ids, keepRedacted) {
+		return
+	}
+	if offerTexts(ctx); ctx.Err() != nil {
 		return
 	}
 	err = m.directory.deleteDiscardedState()
@@ -82,6 +85,17 @@ func (m *member) keepDiscardedRedacted(ctx context.Context) {
 			retryTime = time.Now().Add(redactionRetryInterval)
 		}
 	}
+}
+
+func (m *member) offerDiscardedTexts(ctx context.Context) {
+	paths, err := m.directory.listDiscardedStates()
+	if err != nil {
+		m.Logger.Warn("cannot list the data of earlier identities", "error", err)
+	}
+	for i, path := range paths {
+		paths[i] = filepath.Join(path, replicasName)
+	}
+	m.replicas.OfferDiscardedTexts(ctx, paths)
 }
 
 // waitForDeletionRetry returns false if err is nil or fs.ErrNotExist, or if ctx ends.

@@ -15,7 +15,7 @@ from unreadable_text_keeps_replica_lagging import flip_bit
 ABSENCE_SECONDS = 10
 
 
-def run_scenario(is_control: bool) -> tuple[object, object]:
+def run_scenario(is_control: bool, restarts_peers: bool = False) -> tuple[object, object]:
     with start_cluster("--routers", "1", "--partitions", "1") as cluster:
         word = secrets.token_hex(12)
         cluster.put_document("old", 1, f"ticket {word}")
@@ -38,12 +38,17 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
             holder.stop_process(signal.SIGTERM)
             shutil.rmtree(data_directory)
             os.rename(data_directory + ".volume", data_directory)
+        for node in cluster.nodes[:2] if restarts_peers else []:
+            node.stop_process(signal.SIGTERM)
+            node.start_process()
         holder.start_process()
+        if restarts_peers:
+            time.sleep(3)  # A read before the deletion would detect the damage again.
 
         def is_readable() -> bool:
             return word in str(cluster.send_request("GET", "/v1/orgs/acme/documents/old?user=ann")[1])
 
-        has_text = poll_until(is_readable, 15)
+        has_text = poll_until(is_readable, 5 if restarts_peers else 15)
         copy_count = sum(any(word.encode() in path.read_bytes() for path in pathlib.Path(node.get_flag("--data-dir")).glob("**/texts/*"))
                          for node in cluster.nodes)
         log_event(cluster.run_command("cluster")[1])

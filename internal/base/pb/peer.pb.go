@@ -296,6 +296,184 @@ func (x *ReadStoredTextResponse) GetRecord() []byte {
 	return nil
 }
 
+type TextKeyList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Keys of the store's text table.
+	Keys          [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TextKeyList) Reset() {
+	*x = TextKeyList{}
+	mi := &file_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TextKeyList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TextKeyList) ProtoMessage() {}
+
+func (x *TextKeyList) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TextKeyList.ProtoReflect.Descriptor instead.
+func (*TextKeyList) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TextKeyList) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// The fields are those of ReadStoredText's request and response.
+type StoredText struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredText) Reset() {
+	*x = StoredText{}
+	mi := &file_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredText) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredText) ProtoMessage() {}
+
+func (x *StoredText) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredText.ProtoReflect.Descriptor instead.
+func (*StoredText) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StoredText) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *StoredText) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+type RepairTextsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Texts         []*StoredText          `protobuf:"bytes,1,rep,name=texts,proto3" json:"texts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairTextsRequest) Reset() {
+	*x = RepairTextsRequest{}
+	mi := &file_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairTextsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairTextsRequest) ProtoMessage() {}
+
+func (x *RepairTextsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairTextsRequest.ProtoReflect.Descriptor instead.
+func (*RepairTextsRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RepairTextsRequest) GetTexts() []*StoredText {
+	if x != nil {
+		return x.Texts
+	}
+	return nil
+}
+
+type RepairTextsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairTextsResponse) Reset() {
+	*x = RepairTextsResponse{}
+	mi := &file_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairTextsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairTextsResponse) ProtoMessage() {}
+
+func (x *RepairTextsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairTextsResponse.ProtoReflect.Descriptor instead.
+func (*RepairTextsResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{9}
+}
+
 type ErasureList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Erasures      []*Erasure             `protobuf:"bytes,1,rep,name=erasures,proto3" json:"erasures,omitempty"`
@@ -305,7 +483,7 @@ type ErasureList struct {
 
 func (x *ErasureList) Reset() {
 	*x = ErasureList{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +495,7 @@ func (x *ErasureList) String() string {
 func (*ErasureList) ProtoMessage() {}
 
 func (x *ErasureList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +508,7 @@ func (x *ErasureList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureList.ProtoReflect.Descriptor instead.
 func (*ErasureList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ErasureList) GetErasures() []*Erasure {
@@ -357,7 +535,7 @@ type IndexingLagReport struct {
 
 func (x *IndexingLagReport) Reset() {
 	*x = IndexingLagReport{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +547,7 @@ func (x *IndexingLagReport) String() string {
 func (*IndexingLagReport) ProtoMessage() {}
 
 func (x *IndexingLagReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +560,7 @@ func (x *IndexingLagReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexingLagReport.ProtoReflect.Descriptor instead.
 func (*IndexingLagReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexingLagReport) GetPartitionId() uint32 {
@@ -435,7 +613,7 @@ type IndexingLagReceipt struct {
 
 func (x *IndexingLagReceipt) Reset() {
 	*x = IndexingLagReceipt{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +625,7 @@ func (x *IndexingLagReceipt) String() string {
 func (*IndexingLagReceipt) ProtoMessage() {}
 
 func (x *IndexingLagReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +638,7 @@ func (x *IndexingLagReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexingLagReceipt.ProtoReflect.Descriptor instead.
 func (*IndexingLagReceipt) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 var File_peer_proto protoreflect.FileDescriptor
@@ -482,7 +660,16 @@ const file_peer_proto_rawDesc = "" +
 	"\x15ReadStoredTextRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"0\n" +
 	"\x16ReadStoredTextResponse\x12\x16\n" +
-	"\x06record\x18\x01 \x01(\fR\x06record\"@\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\"!\n" +
+	"\vTextKeyList\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"6\n" +
+	"\n" +
+	"StoredText\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"D\n" +
+	"\x12RepairTextsRequest\x12.\n" +
+	"\x05texts\x18\x01 \x03(\v2\x18.genswitch.v1.StoredTextR\x05texts\"\x15\n" +
+	"\x13RepairTextsResponse\"@\n" +
 	"\vErasureList\x121\n" +
 	"\berasures\x18\x01 \x03(\v2\x15.genswitch.v1.ErasureR\berasures\"\xfb\x02\n" +
 	"\x11IndexingLagReport\x12!\n" +
@@ -495,9 +682,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x13OrgNanosecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x14\n" +
-	"\x12IndexingLagReceipt2\xb7\x03\n" +
+	"\x12IndexingLagReceipt2\xd5\x04\n" +
 	"\tPeerStore\x12[\n" +
-	"\x0eReadStoredText\x12#.genswitch.v1.ReadStoredTextRequest\x1a$.genswitch.v1.ReadStoredTextResponse\x12A\n" +
+	"\x0eReadStoredText\x12#.genswitch.v1.ReadStoredTextRequest\x1a$.genswitch.v1.ReadStoredTextResponse\x12H\n" +
+	"\x13ListUnreadableTexts\x12\x16.genswitch.v1.KeyRange\x1a\x19.genswitch.v1.TextKeyList\x12R\n" +
+	"\vRepairTexts\x12 .genswitch.v1.RepairTextsRequest\x1a!.genswitch.v1.RepairTextsResponse\x12A\n" +
 	"\fListErasures\x12\x16.genswitch.v1.KeyRange\x1a\x19.genswitch.v1.ErasureList\x12V\n" +
 	"\x11ReportIndexingLag\x12\x1f.genswitch.v1.IndexingLagReport\x1a .genswitch.v1.IndexingLagReceipt\x12[\n" +
 	"\x0ePrepareErasure\x12#.genswitch.v1.PrepareErasureRequest\x1a$.genswitch.v1.PrepareErasureResponse\x12U\n" +
@@ -515,7 +704,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_peer_proto_goTypes = []any{
 	(*AuditReplicaRequest)(nil),    // 0: genswitch.v1.AuditReplicaRequest
 	(*AuditReplicaResponse)(nil),   // 1: genswitch.v1.AuditReplicaResponse
@@ -523,31 +712,40 @@ var file_peer_proto_goTypes = []any{
 	(*PrepareErasureResponse)(nil), // 3: genswitch.v1.PrepareErasureResponse
 	(*ReadStoredTextRequest)(nil),  // 4: genswitch.v1.ReadStoredTextRequest
 	(*ReadStoredTextResponse)(nil), // 5: genswitch.v1.ReadStoredTextResponse
-	(*ErasureList)(nil),            // 6: genswitch.v1.ErasureList
-	(*IndexingLagReport)(nil),      // 7: genswitch.v1.IndexingLagReport
-	(*IndexingLagReceipt)(nil),     // 8: genswitch.v1.IndexingLagReceipt
-	nil,                            // 9: genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
-	(*Erasure)(nil),                // 10: genswitch.v1.Erasure
-	(*KeyRange)(nil),               // 11: genswitch.v1.KeyRange
+	(*TextKeyList)(nil),            // 6: genswitch.v1.TextKeyList
+	(*StoredText)(nil),             // 7: genswitch.v1.StoredText
+	(*RepairTextsRequest)(nil),     // 8: genswitch.v1.RepairTextsRequest
+	(*RepairTextsResponse)(nil),    // 9: genswitch.v1.RepairTextsResponse
+	(*ErasureList)(nil),            // 10: genswitch.v1.ErasureList
+	(*IndexingLagReport)(nil),      // 11: genswitch.v1.IndexingLagReport
+	(*IndexingLagReceipt)(nil),     // 12: genswitch.v1.IndexingLagReceipt
+	nil,                            // 13: genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
+	(*Erasure)(nil),                // 14: genswitch.v1.Erasure
+	(*KeyRange)(nil),               // 15: genswitch.v1.KeyRange
 }
 var file_peer_proto_depIdxs = []int32{
-	10, // 0: genswitch.v1.ErasureList.erasures:type_name -> genswitch.v1.Erasure
-	9,  // 1: genswitch.v1.IndexingLagReport.org_nanoseconds:type_name -> genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
-	4,  // 2: genswitch.v1.PeerStore.ReadStoredText:input_type -> genswitch.v1.ReadStoredTextRequest
-	11, // 3: genswitch.v1.PeerStore.ListErasures:input_type -> genswitch.v1.KeyRange
-	7,  // 4: genswitch.v1.PeerStore.ReportIndexingLag:input_type -> genswitch.v1.IndexingLagReport
-	2,  // 5: genswitch.v1.PeerStore.PrepareErasure:input_type -> genswitch.v1.PrepareErasureRequest
-	0,  // 6: genswitch.v1.PeerStore.AuditReplica:input_type -> genswitch.v1.AuditReplicaRequest
-	5,  // 7: genswitch.v1.PeerStore.ReadStoredText:output_type -> genswitch.v1.ReadStoredTextResponse
-	6,  // 8: genswitch.v1.PeerStore.ListErasures:output_type -> genswitch.v1.ErasureList
-	8,  // 9: genswitch.v1.PeerStore.ReportIndexingLag:output_type -> genswitch.v1.IndexingLagReceipt
-	3,  // 10: genswitch.v1.PeerStore.PrepareErasure:output_type -> genswitch.v1.PrepareErasureResponse
-	1,  // 11: genswitch.v1.PeerStore.AuditReplica:output_type -> genswitch.v1.AuditReplicaResponse
-	7,  // [7:12] is the sub-list for method output_type
-	2,  // [2:7] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	7,  // 0: genswitch.v1.RepairTextsRequest.texts:type_name -> genswitch.v1.StoredText
+	14, // 1: genswitch.v1.ErasureList.erasures:type_name -> genswitch.v1.Erasure
+	13, // 2: genswitch.v1.IndexingLagReport.org_nanoseconds:type_name -> genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
+	4,  // 3: genswitch.v1.PeerStore.ReadStoredText:input_type -> genswitch.v1.ReadStoredTextRequest
+	15, // 4: genswitch.v1.PeerStore.ListUnreadableTexts:input_type -> genswitch.v1.KeyRange
+	8,  // 5: genswitch.v1.PeerStore.RepairTexts:input_type -> genswitch.v1.RepairTextsRequest
+	15, // 6: genswitch.v1.PeerStore.ListErasures:input_type -> genswitch.v1.KeyRange
+	11, // 7: genswitch.v1.PeerStore.ReportIndexingLag:input_type -> genswitch.v1.IndexingLagReport
+	2,  // 8: genswitch.v1.PeerStore.PrepareErasure:input_type -> genswitch.v1.PrepareErasureRequest
+	0,  // 9: genswitch.v1.PeerStore.AuditReplica:input_type -> genswitch.v1.AuditReplicaRequest
+	5,  // 10: genswitch.v1.PeerStore.ReadStoredText:output_type -> genswitch.v1.ReadStoredTextResponse
+	6,  // 11: genswitch.v1.PeerStore.ListUnreadableTexts:output_type -> genswitch.v1.TextKeyList
+	9,  // 12: genswitch.v1.PeerStore.RepairTexts:output_type -> genswitch.v1.RepairTextsResponse
+	10, // 13: genswitch.v1.PeerStore.ListErasures:output_type -> genswitch.v1.ErasureList
+	12, // 14: genswitch.v1.PeerStore.ReportIndexingLag:output_type -> genswitch.v1.IndexingLagReceipt
+	3,  // 15: genswitch.v1.PeerStore.PrepareErasure:output_type -> genswitch.v1.PrepareErasureResponse
+	1,  // 16: genswitch.v1.PeerStore.AuditReplica:output_type -> genswitch.v1.AuditReplicaResponse
+	10, // [10:17] is the sub-list for method output_type
+	3,  // [3:10] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -563,7 +761,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

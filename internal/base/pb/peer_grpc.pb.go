@@ -19,11 +19,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	PeerStore_ReadStoredText_FullMethodName    = "/genswitch.v1.PeerStore/ReadStoredText"
-	PeerStore_ListErasures_FullMethodName      = "/genswitch.v1.PeerStore/ListErasures"
-	PeerStore_ReportIndexingLag_FullMethodName = "/genswitch.v1.PeerStore/ReportIndexingLag"
-	PeerStore_PrepareErasure_FullMethodName    = "/genswitch.v1.PeerStore/PrepareErasure"
-	PeerStore_AuditReplica_FullMethodName      = "/genswitch.v1.PeerStore/AuditReplica"
+	PeerStore_ReadStoredText_FullMethodName      = "/genswitch.v1.PeerStore/ReadStoredText"
+	PeerStore_ListUnreadableTexts_FullMethodName = "/genswitch.v1.PeerStore/ListUnreadableTexts"
+	PeerStore_RepairTexts_FullMethodName         = "/genswitch.v1.PeerStore/RepairTexts"
+	PeerStore_ListErasures_FullMethodName        = "/genswitch.v1.PeerStore/ListErasures"
+	PeerStore_ReportIndexingLag_FullMethodName   = "/genswitch.v1.PeerStore/ReportIndexingLag"
+	PeerStore_PrepareErasure_FullMethodName      = "/genswitch.v1.PeerStore/PrepareErasure"
+	PeerStore_AuditReplica_FullMethodName        = "/genswitch.v1.PeerStore/AuditReplica"
 )
 
 // PeerStoreClient is the client API for PeerStore service.
@@ -34,6 +36,10 @@ const (
 // It also tells a leader how far the indexes of its followers are behind.
 type PeerStoreClient interface {
 	ReadStoredText(ctx context.Context, in *ReadStoredTextRequest, opts ...grpc.CallOption) (*ReadStoredTextResponse, error)
+	// Returns the texts that the node has found damaged, and that no replica has supplied.
+	ListUnreadableTexts(ctx context.Context, in *KeyRange, opts ...grpc.CallOption) (*TextKeyList, error)
+	// Durably replaces the node's damaged copies. It adds no text.
+	RepairTexts(ctx context.Context, in *RepairTextsRequest, opts ...grpc.CallOption) (*RepairTextsResponse, error)
 	ListErasures(ctx context.Context, in *KeyRange, opts ...grpc.CallOption) (*ErasureList, error)
 	ReportIndexingLag(ctx context.Context, in *IndexingLagReport, opts ...grpc.CallOption) (*IndexingLagReceipt, error)
 	// Frees the ballast of a full disk, so that its log can take the record of an erasure.
@@ -54,6 +60,26 @@ func (c *peerStoreClient) ReadStoredText(ctx context.Context, in *ReadStoredText
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadStoredTextResponse)
 	err := c.cc.Invoke(ctx, PeerStore_ReadStoredText_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerStoreClient) ListUnreadableTexts(ctx context.Context, in *KeyRange, opts ...grpc.CallOption) (*TextKeyList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TextKeyList)
+	err := c.cc.Invoke(ctx, PeerStore_ListUnreadableTexts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerStoreClient) RepairTexts(ctx context.Context, in *RepairTextsRequest, opts ...grpc.CallOption) (*RepairTextsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RepairTextsResponse)
+	err := c.cc.Invoke(ctx, PeerStore_RepairTexts_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -108,6 +134,10 @@ func (c *peerStoreClient) AuditReplica(ctx context.Context, in *AuditReplicaRequ
 // It also tells a leader how far the indexes of its followers are behind.
 type PeerStoreServer interface {
 	ReadStoredText(context.Context, *ReadStoredTextRequest) (*ReadStoredTextResponse, error)
+	// Returns the texts that the node has found damaged, and that no replica has supplied.
+	ListUnreadableTexts(context.Context, *KeyRange) (*TextKeyList, error)
+	// Durably replaces the node's damaged copies. It adds no text.
+	RepairTexts(context.Context, *RepairTextsRequest) (*RepairTextsResponse, error)
 	ListErasures(context.Context, *KeyRange) (*ErasureList, error)
 	ReportIndexingLag(context.Context, *IndexingLagReport) (*IndexingLagReceipt, error)
 	// Frees the ballast of a full disk, so that its log can take the record of an erasure.
@@ -126,6 +156,12 @@ type UnimplementedPeerStoreServer struct{}
 
 func (UnimplementedPeerStoreServer) ReadStoredText(context.Context, *ReadStoredTextRequest) (*ReadStoredTextResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadStoredText not implemented")
+}
+func (UnimplementedPeerStoreServer) ListUnreadableTexts(context.Context, *KeyRange) (*TextKeyList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListUnreadableTexts not implemented")
+}
+func (UnimplementedPeerStoreServer) RepairTexts(context.Context, *RepairTextsRequest) (*RepairTextsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RepairTexts not implemented")
 }
 func (UnimplementedPeerStoreServer) ListErasures(context.Context, *KeyRange) (*ErasureList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListErasures not implemented")
@@ -174,6 +210,42 @@ func _PeerStore_ReadStoredText_Handler(srv interface{}, ctx context.Context, dec
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerStoreServer).ReadStoredText(ctx, req.(*ReadStoredTextRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _PeerStore_ListUnreadableTexts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeyRange)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerStoreServer).ListUnreadableTexts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PeerStore_ListUnreadableTexts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerStoreServer).ListUnreadableTexts(ctx, req.(*KeyRange))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _PeerStore_RepairTexts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RepairTextsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerStoreServer).RepairTexts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PeerStore_RepairTexts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerStoreServer).RepairTexts(ctx, req.(*RepairTextsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -260,6 +332,14 @@ var PeerStore_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadStoredText",
 			Handler:    _PeerStore_ReadStoredText_Handler,
+		},
+		{
+			MethodName: "ListUnreadableTexts",
+			Handler:    _PeerStore_ListUnreadableTexts_Handler,
+		},
+		{
+			MethodName: "RepairTexts",
+			Handler:    _PeerStore_RepairTexts_Handler,
 		},
 		{
 			MethodName: "ListErasures",

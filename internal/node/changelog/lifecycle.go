@@ -233,6 +233,12 @@ func (g *Group) removeReplica() {
 		if g.host.waitUntilDurable(durable) != nil {
 			return
 		}
+		if prepareRemoval := g.host.config.PrepareRemoval; prepareRemoval != nil {
+			// A host that stops because its identity is retired keeps the state, as part of the discarded data.
+			if prepareRemoval(g.host.context, g.id); g.host.context.Err() != nil {
+				return
+			}
+		}
 		g.applier.syncMutex.Lock()
 		defer g.applier.syncMutex.Unlock()
 		g.applier.applyMutex.Lock()

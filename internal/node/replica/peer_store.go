@@ -34,9 +34,9 @@ func (c *Config) callPeers(ctx context.Context, partition *clustermap.Partition,
 	results := make(chan error, len(peers))
 	for _, node := range peers {
 		calls.Go(func() {
-			connection, err := c.DialNode(changelog.NodeID(node.ID), transport.BulkTraffic)
+			peer, err := c.dialPeer(changelog.NodeID(node.ID))
 			if err == nil {
-				err = call(ctx, pb.NewPeerStoreClient(connection))
+				err = call(ctx, peer)
 			}
 			if err != nil {
 				err = fmt.Errorf("node %s: %w", node.Address, err)
@@ -53,6 +53,11 @@ func (c *Config) callPeers(ctx context.Context, partition *clustermap.Partition,
 		failures = errors.Join(failures, err)
 	}
 	return failures
+}
+
+func (c *Config) dialPeer(id changelog.NodeID) (pb.PeerStoreClient, error) {
+	connection, err := c.DialNode(id, transport.BulkTraffic)
+	return pb.NewPeerStoreClient(connection), err
 }
 
 // fetchText implements store.Config.FetchText.

@@ -206,7 +206,12 @@ func (s *Store) restorePairs(input io.Reader) (err error) {
 			return err
 		}
 		if key[0] == tableTexts && len(value) == 0 {
+			textKey, err := decodeTextKey(key)
+			if err != nil {
+				return err
+			}
 			texts.addDamagedText(bytes.Clone(key))
+			s.unreadableTexts.addKey(textKey)
 		} else if key[0] == tableTexts {
 			texts.addText(bytes.Clone(key), value)
 		} else if err := batch.Set(key, value, nil); err != nil {

@@ -64,6 +64,8 @@ type Store struct {
 	erasures    erasureSet
 	transfers   transferState
 	scrubBudget *pressure.ScrubBudget
+	// unreadableTexts tells a node that is about to delete a copy which texts to send.
+	unreadableTexts unreadableSet
 	// documentRows caches the table of documents. Only the writer of a partition may read its rows there.
 	documentRows *rowCache
 	// detachedACLOrgs has the hash of each organization that has had a detached ACL since Open.
@@ -110,6 +112,7 @@ func Open(config Config) (*Store, error) {
 	s.scrubBudget = pressure.NewScrubBudget()
 	s.documentRows = newRowCache(min(pressure.GetBudgetCoreCount()*rowCacheBytesPerCore, maxRowCacheBytes))
 	s.erasures.byOrg = map[string][]*pb.Erasure{}
+	s.unreadableTexts.keys = map[TextKey]struct{}{}
 	s.Reader = Reader{db, s}
 	if err = s.upgradeFormat(); err == nil {
 		err = errors.Join(db.CheckSyncCount(), s.loadGarbage(), s.loadErasures(), s.loadDetachedACLOrgs())

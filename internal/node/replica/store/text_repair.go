@@ -38,7 +38,8 @@ var (
 
 // ReadLocalRecord returns the record of a key of the text table, without asking another replica.
 func (s *Store) ReadLocalRecord(encodedKey []byte) (record []byte, _ error) {
-	if _, err := decodeTextKey(encodedKey); err != nil || encodedKey[0] != tableTexts {
+	key, err := decodeTextKey(encodedKey)
+	if err != nil || encodedKey[0] != tableTexts {
 		return nil, fmt.Errorf("%w: key=%x", ErrTextNotFound, encodedKey)
 	}
 	defer s.texts.PinFiles()()
@@ -46,7 +47,9 @@ func (s *Store) ReadLocalRecord(encodedKey []byte) (record []byte, _ error) {
 	defer buffer.Release()
 	isFound, err := s.readValue(encodedKey, func(value []byte) error {
 		resolved, err := resolveRecord(encodedKey, value, buffer, s.texts.Read)
-		record = bytes.Clone(resolved)
+		if record = bytes.Clone(resolved); err != nil {
+			s.unreadableTexts.addKey(key)
+		}
 		return err
 	})
 	if err == nil && !isFound {
@@ -65,6 +68,7 @@ func (s *Store) readOrRepairRecord(encodedKey []byte, location textfile.Location
 	if err != nil {
 		return nil, err
 	}
+	s.unreadableTexts.addKey(key)
 	if record, err = s.config.FetchText(key, bytes.Clone(encodedKey)); errors.Is(err, ErrNoOtherReplica) {
 		return nil, damage
 	} else if err != nil {
@@ -79,11 +83,8 @@ func (s *Store) readOrRepairRecord(encodedKey []byte, location textfile.Location
 		}
 		return nil, fmt.Errorf("%w: %s", ErrTextUnreadable, damage.Error())
 	}
-	pending := relocation{records: textfile.NewBuffer()}
-	defer pending.records.Release()
-	pending.addText(encodedKey, location, record)
 	// After a failure, such as a full disk, the next read fetches the text again.
-	err = s.commitRelocation(&pending)
+	err = s.replaceRecord(key, location, record)
 	s.config.Logger.Error("fetched an unreadable text from another replica", "cause", damage, "write_error", err)
 	return record, nil
 }

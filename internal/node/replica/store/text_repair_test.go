@@ -242,3 +242,50 @@ func TestSnapshotOmitsOnlyATextWithoutAnIntactCopy(t *testing.T) {
 	require.Equal(t, 1, fetchCount)
 	requireEqualRegisters(t, intact, recipient)
 }
+
+func TestOfferedTextRepairsOnlyAStoredUnreadableText(t *testing.T) {
+	for name, detectDamage := range map[string]func(*storetest.Writer) *storetest.Writer{
+		"read": func(damaged *storetest.Writer) *storetest.Writer {
+			require.ErrorIs(t, readAllTexts(damaged), store.ErrTextUnreadable)
+			return damaged
+		},
+		"omission from a snapshot": func(damaged *storetest.Writer) *storetest.Writer {
+			recipient := openIdleWriter(t, vfs.NewMem())
+			require.NoError(t, recipient.RestorePartition(storetest.Partition, 2, writeSnapshot(t, damaged)))
+			return recipient
+		},
+	} {
+		for _, isErased := range []bool{false, true} {
+			filesystem, operations := vfs.NewMem(), []*pb.Operation{storetest.NewPut("erased", "d", 1, erasedMarker, nil)}
+			damaged, intact := openIdleWriter(t, filesystem), openWithOperations(t, operations)
+			damaged.ApplyOperation(operations[0])
+			content, _ := readTextFiles(t, filesystem)
+			overwriteTextFiles(t, filesystem, int64(len(content)-6), []byte("damage"))
+			damaged.SetFetchText(func(store.TextKey, []byte) ([]byte, error) { return nil, store.ErrNoIntactCopy })
+			writer := detectDamage(damaged)
+			writer.SetFetchText(failFetch)
+			listKeys := func(keys keyspace.Range) [][]byte {
+				listed, err := writer.ListUnreadableTexts(keys)
+				require.NoError(t, err)
+				return listed
+			}
+			keys := listKeys(keyspace.FullRange)
+			require.Len(t, keys, 1, name)
+			require.Empty(t, listKeys(keyspace.GetOrgRange("other")), name)
+			record, err := intact.ReadLocalRecord(keys[0])
+			require.NoError(t, err)
+			if isErased {
+				eraseAndSweep(t, writer, "erased")
+			}
+			require.NoError(t, writer.RepairTexts([]*pb.StoredText{{Key: keys[0], Record: record}}))
+			require.NoError(t, writer.RepairTexts([]*pb.StoredText{{Key: keys[0], Record: []byte("another record")}}))
+			require.Empty(t, listKeys(keyspace.FullRange), name)
+			repaired, err := writer.ReadLocalRecord(keys[0])
+			if isErased {
+				require.ErrorIs(t, err, store.ErrTextNotFound, name)
+			} else {
+				require.Equal(t, record, repaired, name)
+			}
+		}
+	}
+}
