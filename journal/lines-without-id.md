@@ -32,4 +32,4 @@ Its first counterexample was the model's own: it lacked the closure of a withhel
 
 - A bulk request loses all later edits of the organization until it is corrected. They close only the ACLs that they narrow.
 - An import whose input has a document's versions out of order writes the older put although the newer one has failed, as in 5489277e.
-- Records that are not puts with an ACL are still withheld, so an import of texts without ACLs writes nothing of that organization behind the row. To let those pass, the importer would have to guess that the invalid row had no ACL.
+- Other records are still withheld. A put without an ACL passes only a valid JSON put that lacks its `id` and has no ACL either: after malformed JSON, the importer would have to guess that.

@@ -12,13 +12,24 @@ import (
 // unknownDocumentID stands for the document of a failed record in the placeholder before a membership change.
 const unknownDocumentID = "(unknown document)"
 
+// failureClass selects the puts that pass a failed record whose document is unknown. If that is their own, and the input has
+// its versions in order, they replace all that the record would have written.
+type failureClass int
+
+const (
+	// passedByNoPut is for a record that may have changed what a put only repeats.
+	passedByNoPut failureClass = iota
+	// passedByPutWithACL is for a put or a delete.
+	passedByPutWithACL
+	// passedByAnyPut is for a put that certainly has no ACL.
+	passedByAnyPut
+	failureClassCount
+)
+
 // failedRecords extends the withholding within one bulk request to the whole import. It is safe for concurrent use.
 type failedRecords struct {
-	mutex sync.Mutex
-	// replacements has the failed puts and deletes, and others the remaining failures. A put with an ACL passes one of replacements
-	// whose document is unknown: if that is its own, and the input has its versions in order, it replaces both registers again.
-	// Any other record may have changed what such a put only repeats.
-	replacements, others withholding.Failures
+	mutex   sync.Mutex
+	byClass [failureClassCount]withholding.Failures
 }
 
 func (k *recordKey) getScope() (_ withholding.Scope, affectsAccess bool) {
@@ -45,47 +56,52 @@ func (k *recordKey) isFailure(outcome *client.BulkItem) bool {
 func (f *failedRecords) addRecord(failed *recordKey) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	failures := &f.others
-	if failed.op == client.OpPut || failed.op == client.OpDelete {
-		failures = &f.replacements
+	class := passedByNoPut
+	if failed.lacksOnlyID && !failed.hasACL && failed.op == client.OpPut {
+		class = passedByAnyPut
+	} else if failed.op == client.OpPut || failed.op == client.OpDelete {
+		class = passedByPutWithACL
 	}
 	if scope, affectsAccess := failed.getScope(); affectsAccess {
-		failures.AddFailure(withholding.Failure{Scope: scope, Number: failed.number})
+		f.byClass[class].AddFailure(withholding.Failure{Scope: scope, Number: failed.number})
 	}
 }
 
 // findScope returns the scope of the placeholder that must precede the line of key.
-func (f *failedRecords) findScope(key *recordKey) (_ withholding.Scope, mustFollow bool) {
+func (f *failedRecords) findScope(key *recordKey) (scope withholding.Scope, mustFollow bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	other, followsOther := f.others.FindFailure(key.describeLine())
-	replacement, followsReplacement := f.replacements.FindFailure(key.describeLine())
-	switch {
-	case !followsReplacement || followsOther && replacement.IsDocument:
-		return other.Scope, followsOther
-	case replacement.IsDocument && replacement.ID == "":
-		// A placeholder without an ID would also withhold the later puts of its request.
-		replacement.ID = cmp.Or(key.id, unknownDocumentID)
-		return replacement.Scope, !key.hasACL
-	default:
-		return replacement.Scope, true
+	for class := range failureClassCount {
+		failure, isFound := f.byClass[class].FindFailure(key.describeLine())
+		if isFound && class != passedByNoPut && failure.IsDocument && failure.ID == "" {
+			isFound = key.op != client.OpPut || class == passedByPutWithACL && !key.hasACL
+			// A placeholder without an ID would also withhold the later puts of its request.
+			failure.ID = cmp.Or(key.id, unknownDocumentID)
+		}
+		if isFound && (!mustFollow || !failure.IsDocument) {
+			scope, mustFollow = failure.Scope, true
+		}
 	}
+	return scope, mustFollow
 }
 
-// saveFailures sets the failures of saved to those of its prefix.
-func (f *failedRecords) saveFailures(saved *checkpoint) {
+// listFailures returns the failures of each failureClass up to lastNumber.
+func (f *failedRecords) listFailures(lastNumber int64) (failures [failureClassCount][]withholding.Failure) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	saved.FailedReplacements, saved.Failures = f.replacements.ListFailures(saved.Summary.RecordCount), f.others.ListFailures(saved.Summary.RecordCount)
+	for class := range failures {
+		failures[class] = f.byClass[class].ListFailures(lastNumber)
+	}
+	return failures
 }
 
-func (f *failedRecords) loadFailures(saved *checkpoint) {
+// addFailures takes a result of listFailures.
+func (f *failedRecords) addFailures(failures [failureClassCount][]withholding.Failure) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, failure := range saved.FailedReplacements {
-		f.replacements.AddFailure(failure)
-	}
-	for _, failure := range saved.Failures {
-		f.others.AddFailure(failure)
+	for class := range failures {
+		for _, failure := range failures[class] {
+			f.byClass[class].AddFailure(failure)
+		}
 	}
 }

@@ -133,7 +133,7 @@ func (m *importer) saveCheckpoint() error {
 	if err := m.refusals.syncFile(); err != nil {
 		return err
 	}
-	m.failed.saveFailures(&m.committed)
+	m.committed.Failures = m.failed.listFailures(m.committed.Summary.RecordCount)
 	m.committed.RefusedBytes, m.checkpointTime = m.refusals.byteCount, time.Now()
 	if err := statefile.Write(vfs.Default, m.options.CheckpointPath, checkpointMagic, &m.committed); err != nil {
 		return fmt.Errorf("save the checkpoint (--checkpoint chooses its path): %w", err)

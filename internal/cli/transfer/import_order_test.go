@@ -278,7 +278,9 @@ func TestPlaceholderOfAFailedRecordPrecedesItsDependents(t *testing.T) {
 		`{"attributes":{"a":NaN},"id":"t"}`:            documents,
 		`{"op":"delete","id":"t","\u0072efused":true}`: document,
 		`{"version":2,"gro`:                            org,
-		`{"title":"refused"}`:                          documents,
+		`{"title":"refused","allow":[]}`:               documents,
+		`{"op":"put","ACL":{}}`:                        documents,
+		`{"alow":[]}`:                                  documents,
 		`{"op":"set_attributes","attributes":{}}`:      allDocuments,
 		`{"id":"a"}{"id":"t"}`:                         documents,
 		`{"op":"PUT","id":"t","title":"refused"}`:      org,
@@ -330,6 +332,14 @@ func TestPutWithACLPassesOnlyAPutOrDeleteWithoutID(t *testing.T) {
 			require.EqualValues(t, 1, summary.RefusedCount, failed)
 		}
 	}
+}
+
+func TestPutWithoutACLPassesAPutThatLacksOnlyItsID(t *testing.T) {
+	const acl, put = `{"op":"set_acl","org":"acme","id":"a"}`, `{"op":"put","org":"acme","id":"t","version":3}`
+	mock := startMockBulk(t)
+	_, err := importReader(t.Context(), mock.api, strings.NewReader(`{"title":"a"}`+"\n"+acl+"\n"+put), newImportOptions(t, FormatNDJSON))
+	require.NoError(t, err)
+	require.Equal(t, []string{`{"op":"put","org":"acme","id":"a"}`, acl, put}, mock.lines)
 }
 
 func TestWithheldRecordIsCountedButNotListed(t *testing.T) {

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -31,9 +32,8 @@ func TestPutAndUpdateOfOneVersionConflictOnlyByTheirAttributes(t *testing.T) {
 			index.detectConflict(&records[i])
 			index.addEdit(records[i].markRefusedEdit())
 		}
-		saved := checkpoint{Summary: ImportSummary{RecordCount: 10}}
-		index.failed.saveFailures(&saved)
-		require.Equal(t, test.hasConflict, len(saved.Failures)+len(saved.FailedReplacements) > 0, name)
+		failures := index.failed.listFailures(10)
+		require.Equal(t, test.hasConflict, len(slices.Concat(failures[:]...)) > 0, name)
 		require.NoError(t, fillRefusedEdits(records, nil))
 		var acl aclLine
 		require.NoError(t, json.Unmarshal(records[len(test.edits)].line, &acl))
