@@ -90,7 +90,8 @@ func (h *flatHit) addElements(decoder *jsontext.Decoder, path string, isInArray 
 		if isArray {
 			err = h.addValue(decoder, path, true)
 		} else if name, err = decoder.ReadToken(); err == nil {
-			err = h.addValue(decoder, strings.TrimPrefix(path+"."+name.String(), "."), isInArray)
+			// OpenSearch ignores the final periods of a name.
+			err = h.addValue(decoder, strings.TrimPrefix(path+"."+strings.TrimRight(name.String(), "."), "."), isInArray)
 		}
 	}
 	if err == nil {

@@ -92,10 +92,13 @@ var (
 	stableBlocks      = regexp.MustCompile(`^[\x{0000}-\x{086F}\x{0900}-\x{1AAF}\x{1E00}-\x{1FFF}]*$`)
 )
 
+// maxTermBytes is at most the max_token_length of the standard analyzer, at which it divides any value.
+const maxTermBytes = 255
+
 // listLowercaseTerms returns the further terms that the standard analyzer derives from principals. It fails for one that it may divide.
 func listLowercaseTerms(path string, principals map[string]bool) (terms []jsontext.Value, _ error) {
 	for _, principal := range slices.Sorted(maps.Keys(principals)) {
-		if !singleTerm.MatchString(principal) || !alphabeticScripts.MatchString(principal) || !stableBlocks.MatchString(principal) {
+		if len(principal) > maxTermBytes || !singleTerm.MatchString(principal) || !alphabeticScripts.MatchString(principal) || !stableBlocks.MatchString(principal) {
 			return nil, fmt.Errorf("the text field %s has %.80q, whose parts may deny several principals; map a keyword field such as %[1]s.keyword, or store one word in each element of an array", path, principal)
 		} else if term := strings.ToLower(principal); !principals[term] {
 			quoted, _ := jsontext.AppendQuote(nil, term) // singleTerm matches only valid UTF-8.

@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,8 +13,15 @@ func TestTextDenialIsRefusedIfTheAnalyzerDividesIt(t *testing.T) {
 		"mary-ann": false, "ann@example.com": false, "user:17": false, "u1.ann": false, "ann.": false, "ann, bob": false,
 		"Анна": true, "ann和bob": false, "annさん": false, "annサン": false, "คุณann": false, "ann²": false, "\u0301ann": false,
 		"Nguyễn": true, "ann\ua7c8bob": false, "ann\u0870bob": false, "ann\u1abfbob": false,
+		strings.Repeat("a", 255): true, strings.Repeat("a", 256): false,
 	} {
 		_, err := listLowercaseTerms("blocked", map[string]bool{principal: true})
 		require.Equal(t, isAccepted, err == nil, principal)
 	}
+}
+
+func TestDenialIsReadBelowANameWithFinalPeriods(t *testing.T) {
+	document, _, err := convertSource(t, "acl.blocked=deny:user", `{"acl.": {"blocked..": "ann"}, "acl.blocked.": "bo"}`)
+	require.NoError(t, err)
+	require.Contains(t, document, `"deny":["user:ann","user:bo"]`)
 }
