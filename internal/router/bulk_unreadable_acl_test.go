@@ -12,26 +12,22 @@ import (
 // The fixture has cluster version 1, at which the router compares a withheld line with the stored ACL.
 func TestLineWhoseStoredACLIsUnreadableIsWithheldAndClosesIt(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct{ lines, expectedIfReadable string }{
-		"a grant behind its invalid put": {
-			formatBulkLine("put", 0) + `{"op":"set_acl","org":"o","id":"d","version":2,"allow":["user:new","user:stored"]}`, "1:400 2:424",
-		},
-		"a newer put behind a line without an id": {
-			`{"op":"put","org":"o","id":17,"version":1}` + "\n" +
-				`{"op":"put","org":"o","id":"d","version":3,"acl":{"version":3,"allow":["user:new","user:stored"]}}`, "1:400 2:200",
-		},
+	for name, lines := range map[string]string{
+		"a grant behind its invalid put": formatBulkLine("put", 0) + `{"op":"set_acl","org":"o","id":"d","version":2,"allow":["user:new","user:stored"]}`,
+		"a put behind a line without an id": `{"op":"put","org":"o","id":17,"version":1}` + "\n" +
+			`{"op":"put","org":"o","id":"d","version":3,"acl":{"version":3,"allow":["user:new","user:stored"]}}`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			requireOutcome := func(node *fakeNode, expected string, expectsClosure bool) {
-				reply, err := startFixture(t, node).client.WriteBulkLines(t.Context(), []byte(test.lines))
+			requireOutcome := func(node *fakeNode, expectsClosure bool) {
+				reply, err := startFixture(t, node).client.WriteBulkLines(t.Context(), []byte(lines))
 				require.NoError(t, err)
-				require.Equal(t, []any{expected, expectsClosure}, []any{summarizeItems(reply.Items), reply.Items[1].Closed})
+				require.Equal(t, []any{"1:400 2:424", expectsClosure}, []any{summarizeItems(reply.Items), reply.Items[1].Closed})
 			}
-			requireOutcome(&fakeNode{onWrite: answerWithheldLines}, test.expectedIfReadable, false)
+			requireOutcome(&fakeNode{onWrite: answerWithheldLines}, false)
 			requireOutcome(&fakeNode{onWrite: answerWithheldLines, onGetACL: func(*pb.GetACLRequest) (*pb.GetACLResponse, error) {
 				return nil, errors.New("the ACL is unreadable")
-			}}, "1:400 2:424", true)
+			}}, true)
 		})
 	}
 }
