@@ -163,11 +163,11 @@ func (s *Store) measureFiles(ctx context.Context) (usages []fileUsage, err error
 	for _, file := range files {
 		usages = append(usages, fileUsage{file, min(liveBytes[file.Number], file.RecordBytes)})
 	}
-	for _, file := range s.texts.ListFiles() {
-		delete(liveBytes, file.Number)
-	}
 	for number, count := range liveBytes {
-		return nil, fmt.Errorf("%w: file %08x with %d live bytes", textfile.ErrNoFile, number, count)
+		// The texts of a missing file are repaired like damaged ones, unless a new file would reuse its number.
+		if number > s.texts.GetLastNumber() {
+			return nil, fmt.Errorf("%w: file %08x with %d live bytes", textfile.ErrNoFile, number, count)
+		}
 	}
 	return usages, nil
 }

@@ -46,7 +46,7 @@ func (s *Store) ReadLocalRecord(encodedKey []byte) (record []byte, _ error) {
 	buffer := textfile.NewBuffer()
 	defer buffer.Release()
 	isFound, err := s.readValue(encodedKey, func(value []byte) error {
-		resolved, err := resolveRecord(encodedKey, value, buffer, s.texts.Read)
+		resolved, err := resolveRecord(encodedKey, value, buffer, s.readPinnedRecord)
 		if record = bytes.Clone(resolved); err != nil {
 			s.unreadableTexts.addKey(key)
 		}
@@ -58,9 +58,18 @@ func (s *Store) ReadLocalRecord(encodedKey []byte) (record []byte, _ error) {
 	return record, err
 }
 
-// readOrRepairRecord requires that the file of location is pinned or not retired, and that sweepMutex is not held.
+// readPinnedRecord requires that the file of location is pinned or not retired, so that its absence is damage.
+func (s *Store) readPinnedRecord(encodedKey []byte, location textfile.Location, buffer *textfile.Buffer) ([]byte, error) {
+	record, err := s.texts.Read(encodedKey, location, buffer)
+	if errors.Is(err, textfile.ErrNoFile) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return record, err
+}
+
+// readOrRepairRecord has the requirement of readPinnedRecord, and sweepMutex must not be held.
 func (s *Store) readOrRepairRecord(encodedKey []byte, location textfile.Location, buffer *textfile.Buffer) ([]byte, error) {
-	record, damage := s.texts.Read(encodedKey, location, buffer)
+	record, damage := s.readPinnedRecord(encodedKey, location, buffer)
 	if damage == nil {
 		return record, nil
 	}

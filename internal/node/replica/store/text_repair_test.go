@@ -289,3 +289,34 @@ func TestOfferedTextRepairsOnlyAStoredUnreadableText(t *testing.T) {
 		}
 	}
 }
+
+// openIdleWriter fails the test at any fatal error.
+func TestMissingTextFileIsDamageOfItsTexts(t *testing.T) {
+	filesystem, intact := vfs.NewCrashableMem(), openIdleWriter(t, vfs.NewMem())
+	writer := openIdleWriter(t, filesystem)
+	for index := range 16 {
+		for _, applied := range []*storetest.Writer{writer, intact} {
+			applied.ApplyOperation(newLongPut(1+index, 1))
+			applied.ApplyOperation(storetest.NewPut("erased", fmt.Sprint(index), 1, erasedMarker, nil))
+		}
+	}
+	require.NoError(t, writer.Sync())
+	filesystem = filesystem.CrashClone(vfs.CrashCloneCfg{})
+	_, names := readTextFiles(t, filesystem)
+	require.NoError(t, filesystem.Remove(filesystem.PathJoin(textDirectory, names[0])))
+
+	damaged := openIdleWriter(t, filesystem)
+	damaged.SetFetchText(func(_ store.TextKey, key []byte) ([]byte, error) {
+		_, err := damaged.ReadLocalRecord(key)
+		require.ErrorIs(t, err, store.ErrCorrupt)
+		return nil, store.ErrNoIntactCopy
+	})
+	eraseAndSweep(t, damaged, "erased")
+	require.NoError(t, damaged.ScrubFiles(t.Context()))
+	require.Empty(t, findFilesWithMarker(t, filesystem))
+	require.ErrorIs(t, readAllTexts(damaged), store.ErrNoIntactCopy)
+	damaged.SetFetchText(func(_ store.TextKey, key []byte) ([]byte, error) { return intact.ReadLocalRecord(key) })
+	require.NoError(t, damaged.VerifyAllTexts(t.Context()))
+	damaged.SetFetchText(failFetch)
+	require.NoError(t, readAllTexts(damaged))
+}
