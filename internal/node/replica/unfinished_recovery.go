@@ -9,9 +9,9 @@ import (
 )
 
 // checkRecoveryConfiguration refuses reads and writes until the partition has the configuration of the recovery with recoveryNumber, which closes the scope
-// of a restore that it has missed. One write would keep that scope open. current may be nil.
+// of a restore that it has missed. One write would keep that scope open. current is nil until the first record is applied, which can follow the recovery's election.
 func checkRecoveryConfiguration(current *state, recoveryNumber uint64) error {
-	if current != nil && current.configuration.GetRecoveryNumber() < recoveryNumber {
+	if recoveryNumber > 0 && (current == nil || current.configuration.GetRecoveryNumber() < recoveryNumber) {
 		return apierror.New(apierror.ReplicaNotReady, "recovery %d of the partition is unfinished: if `genswitch recover` has ended, run it again", recoveryNumber)
 	}
 	return nil

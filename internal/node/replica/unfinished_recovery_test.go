@@ -30,4 +30,6 @@ func TestRecoveredPartitionServesOnlyWithItsRecoverysConfiguration(t *testing.T)
 	current := &state{configuration: &pb.Configuration{RecoveryNumber: 1}}
 	require.NoError(t, checkRecoveryConfiguration(current, 1))
 	require.ErrorContains(t, checkRecoveryConfiguration(current, 2), "recovery 2")
+	require.NoError(t, checkRecoveryConfiguration(nil, 0))
+	require.ErrorContains(t, checkRecoveryConfiguration(nil, 1), "recovery 1", "the survivor has not applied its first record")
 }
