@@ -120,7 +120,7 @@ are those of the commit and machine that an entry describes.
 | [Message counts](message-counts.md) | Which frames of an edit could go, and do links beat gRPC? |
 | [Fence ranges](fence-ranges.md) | Which versions does a repair fence? |
 | [Adopted memberships](adopted-memberships.md) | Whose replies count in a membership that is ahead of the log? |
-| [Last intact text](last-intact-text.md) | Why does a returning volume still delete the last intact copy of a text? |
+| [Last intact text](last-intact-text.md) | How does a returning volume keep the last intact copy of a text? |
 | [Limits of replication](replication-limits.md) | Which suspected losses are no bugs, and which have no fix? |
 | [Interrupted transfers](interrupted-transfers.md) | Why does a slow snapshot never complete beside erasures? |
 | [Interrupted transfers](interrupted-transfers.md) | Can a slow snapshot transfer complete while organizations are erased? |
@@ -167,6 +167,7 @@ are those of the commit and machine that an entry describes.
 | --- | --- |
 | [History checker](history-checker.md) | How is a record of requests checked against the promises? |
 | [Chaos](chaos.md) | Which bugs did seeded faults find? |
+| [Steal time](steal-time.md) | Why did CI fail on a commit that had passed? |
 | [Intermittent tests](intermittent-tests.md) | Why did tests fail at times, and which run on a fake clock? |
 | [The duration of the tests](test-duration.md) | Where does their time go, and which run only in CI? |
 | [Intermittent tests of consensus](intermittent-consensus-tests.md) | Why did tests of the node and the change log fail at times? |
