@@ -61,5 +61,7 @@ The scripts of known bugs ran ten at a time on five such cores, and each was sto
 | Scripts with OpenSearch | It took over 90 s to start. | It gets 300 s. |
 | `missed_empty_backup_forces_erasure`, `recover_after_activation_leaves_restore_closed`, `repeated_restore_refuses_piped_chain` | By reading: they waited 3 to 5 s for a state that their bugs prevent forever. | They wait up to 30 s. |
 | `organization_restores_starve_backups`, `long_query_memory_grows_with_partitions`, `huge_token_passages_exceed_node_memory` | They measure time or memory, or need an answer within the router's timeout. | The limits stay. They run at the end, on a quiet machine. |
+| `recover_opens_memberships_that_missed_restore` | The product: [a write preceded the first record of a recovered partition](bugs/write_precedes_first_record_of_recovered_partition.md). | The script is unchanged. |
+| `token_checks_take_hedge_tokens_on_slow_links` | Its first requests, 7 s before the pause, took 1.33 of their 1.4 s: the links had just become slow, so the timeout did not include their round trips yet. | Each router first measures them. The slowest request takes 1.2 s of 2. The binary from before the fix still fails, in 2 of 2 runs. |
 
 The runner also starts half of its concurrent cases only while cores are idle. It still never repeats a fixed case that has failed.

@@ -10,6 +10,7 @@ from delaying_proxy import DelayingProxy
 from local_cluster import log_event, run_case, start_cluster
 
 ROUTER_COUNT, STEP_COUNT, STEP_SECONDS, DELAY_SECONDS = 3, 70, 0.1, 0.15
+ROUND_TRIP_SAMPLE_COUNT = 8
 
 
 def run_scenario(is_control: bool) -> tuple[str, str]:
@@ -21,6 +22,9 @@ def run_scenario(is_control: bool) -> tuple[str, str]:
         token = cluster.require_success("POST", "/v1/tokens", {"role": "search"})["token"]
         time.sleep(3)
         proxy.delay_seconds, failure_count = 0 if is_control else DELAY_SECONDS, 0
+        # Until a router has measured the slow round trips, a check gets 1.4 s, and the first one takes 1.3 s.
+        for _ in range(ROUND_TRIP_SAMPLE_COUNT):
+            list(pool.map(lambda router_index: cluster.summarize_search(router_index=router_index), range(ROUTER_COUNT)))
         for node in cluster.nodes:
             requests = []
             for step in range(-STEP_COUNT, STEP_COUNT):
