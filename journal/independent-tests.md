@@ -57,10 +57,22 @@ The testers compared each changed script and test with its original, except the 
 | The setup of `TestErasureHasSpaceAfterPermissionChangesHaveFilledRestartedDisks` | It requires leaders and three replicas again, and accepts only the state `indexing` in addition. |
 | `late_chunk_keeps_erased_data` passed on 5489277e | It reads the storage again, instead of trusting `verify`. |
 | The control of `full_log_disk_loses_audit_entry_of_read` | Its assertion is in the control of `full_log_disk_loses_audit_entry_of_refusal`. |
-| `TestWorkerIndexesLongTextsWhileTheRoundWaitsForALargeOne`, `TestHugeTokenIsReservedBeforeItsAnalysis` | They cover texts of up to 1 MiB, and each large reservation, again. |
+| `TestWorkerIndexesLongTextsWhileTheRoundWaitsForALargeOne`, `TestHugeTokenIsReservedBeforeItsAnalysis` | They cover the longest text that may overtake, each large reservation, and the size of the last one again. Each fails on a planted bug. |
 | `client_bulk_times_out_before_router` | Kept. A call that expires after the router's answer counts as a missed trigger, and its one repetition must pass. The earlier client still fails. |
-| `simulation`'s request model accepts a needless closure by a withheld put with an ACL | Not restored yet. |
-| The router's tests apparently no longer cover a failed read of an ACL at cluster version 1 | Not restored yet. |
+| `simulation`'s request model accepts a needless closure by a withheld put with an ACL | Restored behind an edit with 409. Behind a failed `set_acl`, a refusal of the put is invisible to the model, so `TestWithheldPutClosesNoACLThatItOnlyWidens` asserts both cases. It fails on a planted closure. |
+| The router's tests no longer covered a failed read of an ACL at cluster version 1 | `TestLineWhoseStoredACLIsUnreadableIsWithheldAndClosesIt` does. It fails if that error is ignored. |
+| `TestRetriedPutPassesNoWithheldRevocation` no longer splits its lines into windows | Kept, since its original put now gets 424. If a new document's refused put is in an earlier window than the invalid line, its ACL is omitted, and the withheld `set_acl` closes nothing, as across requests. |
+
+## Known issues that a script did not reproduce
+
+Each had one attempt, with the whole cluster on one core.
+
+| Issue | Attempt | Result |
+| --- | --- | --- |
+| A stale answer omits a continuously edited ticket for 10 s | 60 tickets of 30 KB beside four importers, for 40 s | 2.9 s at most |
+| A bulk request fails beside searches | 2,000 flooding clients and a build | All 2,000 lines got 200. |
+| A generation never becomes ready under saturation | A flood of searches, and one of edits and searches | Ready within 14 s |
+| Partitions stay leaderless on starved cores | A killed node beside 100 busy loops; nodes at nice 19 beside 8 | Every group elected a leader; the nodes were only `unreachable`. |
 
 ## Not covered
 
