@@ -89,6 +89,7 @@ are those of the commit and machine that an entry describes.
 | [CPU time of serving](serving-cpu.md) | Where do the live load's cores go, and why would one message loop not reach 3 cores? |
 | [Pacing bulk work](bulk-pacing.md) | How do imports and returning nodes leave the cores to searches? |
 | [Search load on nine machines](search-load.md) | What delays searches during a build? |
+| [Lines without an ID](lines-without-id.md) | May a put with an ACL pass an invalid line without a readable ID? |
 | [Withheld lines](withheld-lines.md) | What happens to the lines after an invalid or conflicting one? |
 | [Calls of waiting requests](extra-calls.md) | Why did an overload outlast its cause, and what bounds it now? |
 | [Limits under overload](overload-left-open.md) | Which reports of overload need no fix in the router? |

@@ -93,7 +93,7 @@ It also makes probes and lookups free [after a prompt round trip](bugs/silent_no
 
 Every overload ended. The two failures are single slow seconds, and the last run also had two before the pause. Revocations waited as long as searches, up to 21 s with the workload's retries. The rollbacks took 0.3 to 0.5 s.
 
-On 90f05a63, whose waiting reads share their timers, three runs of three passed at 60 to 70%. The last abnormal second after the pause was 9, 9 and 10, after the build 19, none and none, and after the rollback none, 7 and none.
+On 90f05a63, whose waiting calls space their timers, three runs of three passed at 60 to 70%. The last abnormal second after the pause was 9, 9 and 10, after the build 19, none and none, and after the rollback none, 7 and none.
 The builds took 12 to 19 s, with a p99 of up to 1.2 s. `overload_outlasts_brief_pause` passed three times of three.
 
 `bench rebuild --profile wide --documents 1500000 --cores 12` reached its end in three of three runs, with no violation and no stale, refused or failed request. It scaled its load to the 9 cores.

@@ -69,10 +69,15 @@ func isIgnoredForEarlierClient(request *http.Request, scope withholding.Scope, t
 		Group     string `json:"group"`
 		Principal string `json:"principal"`
 	}
-	if !isEarlierGoClient(request) || json.Unmarshal(text, &line) != nil {
+	switch {
+	case !isEarlierGoClient(request):
+		return false
+	case scope.IsDocument && scope.ID == "":
+		return true
+	case json.Unmarshal(text, &line) != nil:
 		return false
 	}
 	membership := &pb.Operation{Kind: kindAddMember, Id: line.Group, Principal: line.Principal}
-	return identifier.Validate("org", line.Org) != nil || scope.IsDocument && scope.ID == "" || (line.Op == api.OpAddMember || line.Op == api.OpRemoveMember) &&
+	return identifier.Validate("org", line.Org) != nil || (line.Op == api.OpAddMember || line.Op == api.OpRemoveMember) &&
 		cmp.Or(identifier.Validate("group", line.Group), identifier.ValidatePrincipal("principal", line.Principal), rejectPrefixedIDs(membership)) != nil
 }

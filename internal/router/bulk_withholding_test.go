@@ -93,7 +93,7 @@ func TestSendersOfTheEarlierRuleAreProtected(t *testing.T) {
 {"op":"add_member","org":"o","group":"g","principal":"user:","version":1}
 {"op":"put","org":"o","id":"e","version":1}
 {"op":"put","org":"","id":"e","version":1}
-{"op":"put","org":"other","id":"","version":1}
+{"op":"put","org":"other","id":"cut-\ud83d","version":1}
 {"op":"put","org":"other","id":"e","version":1}`
 	for isEarlierClient, expected := range map[bool]string{true: "1:400 2:400 3:429 4:400 5:200 6:400 7:400 8:200", false: "1:400 2:424 3:429 4:400 5:424 6:400 7:400 8:424"} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.url+"/v1/bulk", strings.NewReader(body))

@@ -52,7 +52,7 @@ type flatHit struct {
 	valueCount         int
 	// indexedDenials has the values of each deny path that are not in values.
 	indexedDenials map[string][]jsontext.Value
-	// objectErr is for the first object at a mapped path. The hit's names may follow it.
+	// objectErr is for the first object at a mapped path, or the first unmapped denial. The hit's names may follow it.
 	objectErr error
 }
 
@@ -75,6 +75,8 @@ func (h *flatHit) addValue(decoder *jsontext.Decoder, path string, isInArray boo
 		h.valueCount++
 	} else if isMapped {
 		h.hasNull[path] = true
+	} else if kind != 'n' && h.mapping.mayFillDenyField(path) {
+		h.objectErr = cmp.Or(h.objectErr, fmt.Errorf("%q differs from a deny path only in periods, which OpenSearch may ignore; map it or ignore it too", path))
 	} else if kind != 'n' && len(h.values) < MaxPathCount {
 		h.values[path] = nil
 	}
@@ -90,8 +92,7 @@ func (h *flatHit) addElements(decoder *jsontext.Decoder, path string, isInArray 
 		if isArray {
 			err = h.addValue(decoder, path, true)
 		} else if name, err = decoder.ReadToken(); err == nil {
-			// OpenSearch ignores the final periods of a name.
-			err = h.addValue(decoder, strings.TrimPrefix(path+"."+strings.TrimRight(name.String(), "."), "."), isInArray)
+			err = h.addValue(decoder, strings.TrimPrefix(path+"."+name.String(), "."), isInArray)
 		}
 	}
 	if err == nil {

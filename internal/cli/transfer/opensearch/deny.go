@@ -28,6 +28,18 @@ func (h *flatHit) addIndexedDenials(hit *hitJSON) error {
 	return nil
 }
 
+// mayFillDenyField reports whether the unmapped path is a deny path or one of its origins without the final periods of its names.
+// OpenSearch ignores those, except in a flat object.
+func (m Mapping) mayFillDenyField(path string) bool {
+	if !strings.HasSuffix(path, ".") && !strings.Contains(path, "..") {
+		return false
+	}
+	trimmedPath := strings.Join(strings.FieldsFunc(path, func(r rune) bool { return r == '.' }), ".")
+	return slices.ContainsFunc(m.listPaths(fieldDeny), func(denyPath string) bool {
+		return denyPath == trimmedPath || slices.Contains(m.denyFields[denyPath].originPaths, trimmedPath)
+	})
+}
+
 // addDenials reads the origins of a deny path, and indexedList, which is nil or its entry in the hit's fields.
 // hasMatched means that the hit has matched the query that is named after the path.
 func (h *flatHit) addDenials(deny rule, indexedList jsontext.Value, hasMatched bool) error {

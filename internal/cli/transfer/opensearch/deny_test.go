@@ -20,8 +20,13 @@ func TestTextDenialIsRefusedIfTheAnalyzerDividesIt(t *testing.T) {
 	}
 }
 
-func TestDenialIsReadBelowANameWithFinalPeriods(t *testing.T) {
-	document, _, err := convertSource(t, "acl.blocked=deny:user", `{"acl.": {"blocked..": "ann"}, "acl.blocked.": "bo"}`)
+func TestDenialBelowANameWithFinalPeriodsIsMappedOrRefused(t *testing.T) {
+	for _, source := range []string{`{"acl.": {"blocked..": "ann"}}`, `{"acl.blocked.": ["ann"]}`} {
+		_, _, err := convertSource(t, "acl.blocked=deny:user", source)
+		require.ErrorContains(t, err, "differs from a deny path only in periods", source)
+	}
+	document, _, err := convertSource(t, "acl.blocked=deny:user acl.blocked.=deny:user text=body text.=- No.=attributes.number",
+		`{"acl": {"blocked.": "ann", "blocked": "bo"}, "text": "a", "text.": "b", "No.": 7}`)
 	require.NoError(t, err)
-	require.Contains(t, document, `"deny":["user:ann","user:bo"]`)
+	require.Contains(t, document, `"attributes":{"number":7},"body":"a","deny":["user:bo","user:ann"]`)
 }
