@@ -7,6 +7,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	clusterversion "github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 // committedMapTimeout bounds waitForCommittedChange, which needs one round trip to any member of the control group.
@@ -41,13 +42,24 @@ func (s *server) reportOvertakenMaps(ctx context.Context) {
 
 // waitForCommittedChange returns nil once the watcher's map has a change that the control group has committed. That precedes the change's
 // acknowledgment, so that this router can restore it after a recovery. The watcher's own poll may be waiting for a dead or silent node.
-func (s *server) waitForCommittedChange(ctx context.Context, hasChange func(*pb.Configuration) bool) (err error) {
+func (s *server) waitForCommittedChange(ctx context.Context, hasChange func(*pb.ClusterMap) bool) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, committedMapTimeout)
 	defer cancel()
-	for current := s.watcher.GetMap(); !hasChange(current.Configuration); {
+	for current := s.watcher.GetMap(); !hasChange(current.Encoded); {
 		if current, err = s.watcher.FetchNewerMap(ctx, current); err != nil {
 			return apierror.New(apierror.Unavailable, "the change is committed, but the router has not received its cluster map: repeat the request")
 		}
 	}
 	return nil
+}
+
+// fetchClusterVersion returns the cluster version that the control group has committed, and gives the watcher a map with it.
+// It returns that of the watcher's map if the control group does not answer within committedMapTimeout.
+func (s *server) fetchClusterVersion(ctx context.Context) clusterversion.Version {
+	ctx, cancel := context.WithTimeout(ctx, committedMapTimeout)
+	defer cancel()
+	if reply, err := callControl(ctx, s, pb.ControlClient.GetSequence, &pb.GetSequenceRequest{}); err == nil {
+		_ = s.waitForCommittedChange(ctx, func(m *pb.ClusterMap) bool { return m.Version >= reply.MapVersion }) // A failure leaves the earlier map.
+	}
+	return clusterversion.GetVersion(s.watcher.GetMap().Configuration)
 }

@@ -143,7 +143,7 @@ func (s *server) handleBeginRepair(ctx context.Context, x *exchange) (response, 
 		return response{}, newInvalidError("min_stuck_version is %d, expected the lowest version that the source may have sent by mistake, "+
 			"which is stuck_version %d if there was only one", body.MinStuckVersion, stuck)
 	}
-	if body.AddFence && clusterversion.GetVersion(s.routing.GetMap().Configuration) < clusterversion.Version2 {
+	if body.AddFence && clusterversion.GetVersion(s.routing.GetMap().Configuration) < clusterversion.Version2 && s.fetchClusterVersion(ctx) < clusterversion.Version2 {
 		return response{}, apierror.New(apierror.UpgradeBlocked, "add_fence needs cluster version 2: run `genswitch upgrade finalize`")
 	}
 	operation := &pb.Operation{

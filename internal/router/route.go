@@ -48,8 +48,8 @@ func (s *server) confirmSwitch(ctx context.Context, route *pb.RouteInfo) (respon
 	if len(route.GetPendingPartitions()) > 0 {
 		return response{status: http.StatusAccepted, body: formatRoute(route)}, nil
 	}
-	hasRoute := func(configuration *pb.Configuration) bool {
-		return configuration.GetRoute().GetEpoch() >= route.GetEpoch()
+	hasRoute := func(m *pb.ClusterMap) bool {
+		return m.Configuration.GetRoute().GetEpoch() >= route.GetEpoch()
 	}
 	return response{body: formatRoute(route)}, s.waitForCommittedChange(ctx, hasRoute)
 }

@@ -137,6 +137,8 @@ func (s *server) handleCreateToken(ctx context.Context, x *exchange) (response, 
 	if err != nil {
 		return response{}, err
 	}
+	// The token then works on this router even if the control group stops. A refusal would only lose the secret of a committed token.
+	_ = s.waitForCommittedChange(ctx, func(m *pb.ClusterMap) bool { return m.Version >= record.Claims.GetMapVersion() })
 	return s.buildTokenResponse(record)
 }
 
@@ -193,8 +195,8 @@ func (s *server) handleRevokeToken(ctx context.Context, x *exchange) (response, 
 	defer cancel()
 	reply, err := callControl(callContext, s, pb.ControlClient.RevokeToken, &pb.RevokeTokenRequest{Id: x.id, IncludesDescendants: includesDescendants})
 	if err == nil {
-		err = s.waitForCommittedChange(callContext, func(configuration *pb.Configuration) bool {
-			return configuration.Revision >= reply.Record.RevocationRevision
+		err = s.waitForCommittedChange(callContext, func(m *pb.ClusterMap) bool {
+			return m.Configuration.Revision >= reply.Record.RevocationRevision
 		})
 	}
 	if err != nil {

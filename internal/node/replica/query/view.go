@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -11,6 +12,8 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/rollout"
+	"github.com/genswitch/genswitch/internal/cluster/version"
+	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
@@ -140,6 +143,9 @@ func (c *call) pinViews(guessedID uint64) error {
 			if v.generation, err = current.selectGeneration(c.request, guessedID); v.generation == nil {
 				return err
 			}
+			if err := v.checkQueryVersion(c.request); err != nil {
+				return err
+			}
 			maxWait := max(MaxFreshnessWait-time.Since(start), splitFreshnessWait-time.Since(v.SplitTime))
 			token := keyspace.Timestamp(c.reads[i].MinTimestamp)
 			v.View, err = v.generation.GetIndex(org).PinViewFrom(c.ctx, org, token, current.Clock, maxWait)
@@ -158,6 +164,17 @@ func (c *call) pinViews(guessedID uint64) error {
 		} else if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkQueryVersion refuses a request from a router that has missed the finalization, if the scores of version 1 would reveal an attribute outside its scope.
+func (v *view) checkQueryVersion(request *pb.SearchRequest) error {
+	if len(request.AttributeScope) == 0 || !search.IsVersion1(request) || version.GetVersion(v.Configuration) < version.Version2 {
+		return nil
+	}
+	if name := v.generation.GetScheme(request.Org).Scorer.Recency.Attribute; name != "" && !slices.Contains(request.AttributeScope, name) {
+		return apierror.New(apierror.Unavailable, "the router has not received the cluster map of `genswitch upgrade finalize` yet: repeat the request")
 	}
 	return nil
 }
