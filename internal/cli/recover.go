@@ -55,6 +55,9 @@ func newRecoverCommand() *cobra.Command {
 			}
 			if report != nil {
 				err = errors.Join(err, reporter.printReport(report, err == nil))
+				if report.Warning != "" {
+					command.PrintErrln("Warning:", report.Warning)
+				}
 			}
 			if confirmed {
 				return classifyMemberError(err)

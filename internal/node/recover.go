@@ -11,12 +11,14 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/changelog/recovery"
+	"github.com/genswitch/genswitch/internal/node/control/restore"
 )
 
 const (
@@ -189,7 +191,7 @@ func (r *recoveryRun) runRound(ctx context.Context) error {
 		if request.ClosingRestores, err = r.planClosingRestores(ctx); err != nil {
 			return fmt.Errorf("inspect the memberships of split organizations: %w", err)
 		}
-		if err := callLeader(ctx, r, r.plan.groups[0], pb.NewControlClient, pb.ControlClient.RemoveNodes, request); err != nil {
+		if _, err := callLeader(ctx, r, r.plan.groups[0], pb.NewControlClient, pb.ControlClient.RemoveNodes, request); err != nil {
 			return fmt.Errorf("remove the lost nodes from the cluster map: %w", err)
 		}
 		return errors.New("the partitions do not have the new cluster map yet")
@@ -207,7 +209,11 @@ func (r *recoveryRun) runRound(ctx context.Context) error {
 	if err := cmp.Or(pending...); err != nil {
 		return err
 	}
-	return callLeader(ctx, r, r.plan.groups[0], pb.NewControlClient, pb.ControlClient.FinishRecovery, &pb.FinishRecoveryRequest{RecoveryNumber: r.number})
+	finished, err := callLeader(ctx, r, r.plan.groups[0], pb.NewControlClient, pb.ControlClient.FinishRecovery, &pb.FinishRecoveryRequest{RecoveryNumber: r.number})
+	if closure := restore.CheckRecoveredScopes(finished); closure != nil {
+		r.report.Warning = apierror.Convert(closure).Detail
+	}
+	return err
 }
 
 // updateDetachedReplicas returns nil if exactly the planned replicas are detached. Until then, a new leader could overwrite one.
@@ -278,7 +284,7 @@ func (r *recoveryRun) restoreRange(ctx context.Context, group *groupPlan) error 
 // repeatSplit sends request, unless it is nil, and returns why group is unfinished.
 func (r *recoveryRun) repeatSplit(ctx context.Context, group *groupPlan, request *pb.SplitPartitionRequest) error {
 	if request != nil {
-		if err := callLeader(ctx, r, group, pb.NewDataClient, pb.DataClient.SplitPartition, request); err != nil {
+		if _, err := callLeader(ctx, r, group, pb.NewDataClient, pb.DataClient.SplitPartition, request); err != nil {
 			return fmt.Errorf("repeat a split of partition %d: %w", group.ID, err)
 		}
 	}
@@ -288,8 +294,7 @@ func (r *recoveryRun) repeatSplit(ctx context.Context, group *groupPlan, request
 // callLeader uses the address at which the leader answered, which the map may lack.
 func callLeader[Client, Request, Reply any](ctx context.Context, r *recoveryRun, group *groupPlan, newClient func(grpc.ClientConnInterface) Client,
 	method func(Client, context.Context, Request, ...grpc.CallOption) (Reply, error), request Request,
-) error {
-	_, err := transport.Call(ctx, r.pool, r.plan.nodes[clustermap.NodeID(group.Leader)].Target, recoveryCallTimeout, newClient,
+) (Reply, error) {
+	return transport.Call(ctx, r.pool, r.plan.nodes[clustermap.NodeID(group.Leader)].Target, recoveryCallTimeout, newClient,
 		func(ctx context.Context, client Client) (Reply, error) { return method(client, ctx, request) })
-	return err
 }

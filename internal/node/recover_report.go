@@ -22,6 +22,8 @@ type RecoveryReport struct {
 	AtRisk []GroupAtRisk
 	// Discarded lists the replicas that are deleted because their group continues with another history.
 	Discarded []DiscardedHistory
+	// Warning names the scopes that the finished recovery leaves closed, or is empty. String omits it.
+	Warning string
 }
 
 // GroupAtRisk is a group whose surviving, proven replicas were no majority, or whose proofs are unreliable.

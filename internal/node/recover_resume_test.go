@@ -96,7 +96,8 @@ func TestInterruptedRecoveryBlocksChangesAndKeepsItsReport(t *testing.T) {
 		return err
 	})
 	c.waitUntilRecoveryIsDemanded(func() error {
-		return callLeader(t.Context(), interrupted, interrupted.plan.groups[0], pb.NewControlClient, pb.ControlClient.CreateToken, &pb.TokenRecord{Claims: &pb.TokenClaims{Id: "a"}})
+		_, err := callLeader(t.Context(), interrupted, interrupted.plan.groups[0], pb.NewControlClient, pb.ControlClient.CreateToken, &pb.TokenRecord{Claims: &pb.TokenClaims{Id: "a"}})
+		return err
 	})
 	c.waitUntil(func() error {
 		if c.watcher.GetMap().CollectStatus(t.Context(), c.pool).RecoveryCommand == "" {

@@ -11,6 +11,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/repository"
+	"github.com/genswitch/genswitch/internal/node/control/restore"
 )
 
 // The steps of jobs, as progress and metrics name them.
@@ -78,6 +79,15 @@ func (w *writerState) getFailures() map[string]string {
 	return maps.Clone(w.failureByStep)
 }
 
+// listFailures is getFailures for the repository at url. Its schedule also counts as failing while it lacks a scope that a recovery has closed.
+func (w *writerState) listFailures(current *pb.ClusterMap, url string) map[string]string {
+	failures := w.getFailures()
+	if err := restore.CheckRecoveredScopes(current); err != nil && findSchedule(current, url) >= 0 {
+		failures[stepBackup] = joinWarnings(describeFailure(err), failures[stepBackup])
+	}
+	return failures
+}
+
 func describeFailure(err error) string {
 	if err == nil {
 		return ""
@@ -99,6 +109,8 @@ type job struct {
 	nodes      *nodeCaller
 	// isFull makes the job take a base, and verify what earlier jobs have stored before it builds on that.
 	isFull bool
+	// omission is the result of restore.CheckRecoveredScopes for the last manifest that the job has filled.
+	omission error
 }
 
 // openJob needs only read access. With createsRepository, the repository must be new or this cluster's.

@@ -43,7 +43,7 @@ func (collector *Collector) Collect(metrics chan<- prometheus.Metric) {
 		emitGauge(intervalGauge, float64(schedule.IntervalSeconds), schedule.Url)
 	}
 	for url, state := range c.writers.Range {
-		for step, failure := range state.(*writerState).getFailures() {
+		for step, failure := range state.(*writerState).listFailures(current, url.(string)) {
 			emitGauge(failedGauge, float64(min(len(failure), 1)), url.(string), step)
 		}
 	}

@@ -61,3 +61,21 @@ func TestWrongClockOfOneBackupPrunesNoRecentBackup(t *testing.T) {
 		require.Equal(t, expectedCount, prunedCount, "firstAge=%s", firstAge)
 	}
 }
+
+func TestScheduleFailsAndPrunesNothingWhileARecoveryHasClosedAScope(t *testing.T) {
+	for id, isRecovered := range map[string]bool{"recovered-1-0": true, "restore-1": false} {
+		f := newFixture(t)
+		f.addBackup(1, 1, time.Hour)
+		f.addBackup(2, 2, 0)
+		schedule := &pb.BackupSchedule{Url: f.url, IntervalSeconds: 2, KeepSeconds: 2}
+		f.updateMap(func(next *pb.ClusterMap) {
+			next.BackupSchedules = []*pb.BackupSchedule{schedule}
+			next.Configuration.Restores = []*pb.Restore{{Id: id, Org: "acme", Phase: pb.RestorePhase_RESTORE_PHASE_IDLE}}
+		})
+		require.NoError(t, f.maintainRepository(t.Context(), schedule))
+		require.Equal(t, isRecovered, len(f.findObjects("backups/*")) == 2, id)
+		list, err := f.ChangeBackupSchedules(t.Context(), &pb.ChangeBackupSchedulesRequest{})
+		require.NoError(t, err)
+		require.Equal(t, isRecovered, list.Schedules[0].Failure != "", id)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/repository"
+	"github.com/genswitch/genswitch/internal/node/control/restore"
 )
 
 const (
@@ -26,7 +27,7 @@ func findSchedule(current *pb.ClusterMap, url string) int {
 
 // listActiveSchedules returns none for a standby, whose schedules start with its promotion.
 func listActiveSchedules(current *pb.ClusterMap) []*pb.BackupSchedule {
-	if slices.ContainsFunc(current.Configuration.Restores, func(running *pb.Restore) bool { return running.Org == "" }) {
+	if slices.ContainsFunc(current.Configuration.Restores, func(running *pb.Restore) bool { return running.Org == "" && !restore.IsFromRecovery(running) }) {
 		return nil
 	}
 	return current.BackupSchedules
@@ -43,7 +44,7 @@ func (c *Coordinator) ChangeBackupSchedules(ctx context.Context, request *pb.Cha
 	list := &pb.BackupScheduleList{}
 	for _, schedule := range current.GetBackupSchedules() {
 		state := c.getWriterState(schedule.Url)
-		failures := state.getFailures()
+		failures := state.listFailures(current, schedule.Url)
 		list.Schedules = append(list.Schedules, &pb.BackupScheduleStatus{
 			Schedule: schedule, LastBackup: state.lastBackup.Load(),
 			Failure: cmp.Or(failures[stepBackup], failures[stepErase], failures[stepBase], failures[stepPrune], failures[stepVerify]),

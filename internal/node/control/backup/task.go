@@ -137,5 +137,8 @@ func (j *job) createBackup(ctx context.Context, isFull bool, result *pb.BackupTa
 		return err
 	}
 	result.Backup = summarizeManifest(manifest)
-	return j.removeErasedLines(ctx)
+	if err := j.removeErasedLines(ctx); err != nil || j.omission == nil {
+		return err
+	}
+	return apierror.New(apierror.RestoreConflict, "backup %d has only the other organizations: %s", manifest.Sequence, describeFailure(j.omission))
 }

@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
+	"github.com/genswitch/genswitch/internal/base/backup"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
+
+const recoveredIDPrefix = "recovered-"
 
 // dataLossRemedy ends each refusal that protects a split organization's denials.
 const dataLossRemedy = "stop the searches of the split organizations, add --accept-data-loss, and send all their memberships again"
@@ -228,7 +232,26 @@ func isAdopted(running *pb.Restore) bool {
 }
 
 func newRecoveredRestoreID(next *pb.ClusterMap) string {
-	return fmt.Sprintf("recovered-%d-%d", next.Version, len(next.Configuration.Restores))
+	return fmt.Sprintf("%s%d-%d", recoveredIDPrefix, next.Version, len(next.Configuration.Restores))
+}
+
+// IsFromRecovery reports whether a recovery has started running. Unlike other restores, it can leave partitions of its scope open for writes.
+func IsFromRecovery(running *pb.Restore) bool {
+	return strings.HasPrefix(running.Id, recoveredIDPrefix)
+}
+
+// CheckRecoveredScopes fails if m has a restore for which IsFromRecovery holds, and which waits for the operator.
+func CheckRecoveredScopes(m *pb.ClusterMap) error {
+	var scopes []string
+	for _, running := range m.GetConfiguration().GetRestores() {
+		if IsFromRecovery(running) && !HasWork(running) {
+			scopes = append(scopes, backup.DescribeScope(running.Org))
+		}
+	}
+	if len(scopes) == 0 {
+		return nil
+	}
+	return newConflict("`recover` has closed partitions of %s, which no new backup includes until you follow `genswitch restore status`", strings.Join(scopes, ", "))
 }
 
 // adoptClosedScope repeats a cancellation unless that deletes the memberships of open documents, and allows the repetition of an activation unless one of
