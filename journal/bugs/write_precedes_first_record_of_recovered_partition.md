@@ -9,6 +9,7 @@ A survivor that was killed before its first flush could lead before it had appli
 With a delay of 0.5 s before that record, 5 of 6 runs failed.
 
 **Fix** A recovered replica without a state refuses too.
+From reading, a write or a configuration could also pass its check just before the recovery, and be proposed after the election. The log now refuses a proposal whose recovery number has changed since its check (`changelog.TestRecoveredLeaderRefusesProposalThatWasCheckedEarlier`).
 
 **Test** `replica.TestRecoveredPartitionServesOnlyWithItsRecoverysConfiguration`. With the delay, the case passed 12 of 12 runs.
 

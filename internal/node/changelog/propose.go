@@ -38,6 +38,17 @@ func (g *Group) Propose(ctx context.Context, data []byte, class Class) (any, err
 	return g.proposals.runProposal(ctx, class, func() (*proposal, error) { return g.proposals.appendProposal(data, class) })
 }
 
+// ProposeUnlessRecovered is Propose for data that was checked while GetRecoveryNumber returned recoveryNumber. A later
+// recovery can have made this replica the leader, and the result is then apierror.ReplicaNotReady.
+func (g *Group) ProposeUnlessRecovered(ctx context.Context, data []byte, class Class, recoveryNumber uint64) (any, error) {
+	return g.proposals.runProposal(ctx, class, func() (*proposal, error) {
+		if g.getRecoveryNumber() != recoveryNumber {
+			return nil, g.newNotReadyError("has been recovered during the request")
+		}
+		return g.proposals.appendProposal(data, class)
+	})
+}
+
 // RunAfterProposals calls action once the proposals that are now pending have been confirmed or abandoned.
 func (g *Group) RunAfterProposals(action func()) {
 	g.mutex.Lock()

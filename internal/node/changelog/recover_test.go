@@ -57,6 +57,16 @@ func TestRecoveryEndsWaitForLostVoter(t *testing.T) {
 	c.requireValues(1, acknowledged, nodeB, nodeC)
 }
 
+func TestRecoveredLeaderRefusesProposalThatWasCheckedEarlier(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 3, 3, 1, nil)
+	c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
+	c.stopNode(nodeB, nodeC)
+	c.recoverGroup(1, nodeA)
+	_, err := c.getHost(nodeA).GetGroup(1).ProposeUnlessRecovered(t.Context(), []byte("late"), ClassUrgent, 0)
+	require.ErrorContains(t, err, "has been recovered during the request")
+}
+
 func TestRecoveryReplacesLostMajority(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
 		c := startCluster(t, 1, replicaCount, replicaCount, 1, nil)
