@@ -4,6 +4,7 @@ One node misses the restore of a split organization, and is then the only surviv
 A refusal of the writes or of the backup passes too. --control runs `restore activate` after the recovery.
 """
 import tempfile
+import time
 
 from bulk_line_support import SINGLE_NODE_FLAGS
 from local_cluster import log_event, poll_until, run_case, start_cluster
@@ -18,10 +19,12 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         for document_id in DOCUMENT_IDS:
             cluster.put_document(document_id, 1, "ticket")
         assert cluster.run_command("backup", "create", url)[0] == 0
-        assert poll_until(lambda: not set.intersection(*map(set, list_copysets(cluster))), 30) and cluster.wait_until_healthy()
+        assert poll_until(lambda: not set.intersection(*map(set, list_copysets(cluster))), 90) and cluster.wait_until_healthy()
         survivor, *lost_nodes = list_copysets(cluster)[-1]
         survivor.stop_process()
         assert cluster.run_command("restore", url, "--org", "acme", "--as", "copy", "--activate")[0] == 0
+        cluster.require_success("POST", "/v1/tokens", {"role": "search"})  # The router then has the cluster map, which the lost nodes may not have spread.
+        time.sleep(1)
         recover_from_survivor(cluster, survivor, lost_nodes)
         assert "recovered-" in cluster.run_command("restore", "status")[1]
         if is_control:

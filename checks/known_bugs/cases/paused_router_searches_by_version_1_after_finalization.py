@@ -32,7 +32,9 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
                 connection.request("POST", "/v1/orgs/acme/search", json.dumps({"query": "printer"}), {"Authorization": f"Bearer {token}"})
 
         def count_revealing_answers() -> int:
-            return sum(len({hit["score"] for hit in json.load(connection.getresponse()).get("hits", [])}) > 1 for connection in connections)
+            responses = [connection.getresponse() for connection in connections]
+            assert {response.status for response in responses} <= {200, 429, 503}
+            return sum(len({hit["score"] for hit in json.load(response).get("hits", [])}) > 1 for response in responses)
 
         assert poll_until(lambda: cluster.summarize_search("printer", token=token, router_index=1)[:2] == (200, "g2"), 30)
         send_searches()

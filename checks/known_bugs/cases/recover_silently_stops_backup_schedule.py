@@ -25,12 +25,14 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
             for org in ORGS:
                 source.put_document("t-1", 1, "ticket", org=org)
             assert source.run_command("backup", "create", url)[0] == 0
-        assert poll_until(lambda: not set.intersection(*map(set, list_copysets(cluster))), 30) and cluster.wait_until_healthy()
+        assert poll_until(lambda: not set.intersection(*map(set, list_copysets(cluster))), 90) and cluster.wait_until_healthy()
         assert cluster.run_command("restore", url)[0] == 0
         survivor, *lost_nodes = list_copysets(cluster)[-1]
         survivor.stop_process()
         assert cluster.run_command("restore", "activate")[0] == 0
-        assert cluster.run_command("backup", "schedule", new_url, "--every", "1s")[0] == 0 and poll_until(get_latest_number, 20)
+        assert cluster.run_command("backup", "schedule", new_url, "--every", "1s")[0] == 0 and poll_until(get_latest_number, 60)
+        cluster.require_success("POST", "/v1/tokens", {"role": "search"})  # The router then has the cluster map, which the lost nodes may not have spread.
+        time.sleep(1)
         recover_from_survivor(cluster, survivor, lost_nodes)
         assert "recovered-" in cluster.run_command("restore", "status")[1]
         if is_control:

@@ -27,7 +27,7 @@ func (s *Searcher) FetchStatistics(ctx context.Context, query *pb.SearchRequest)
 		return reply, err
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, convertVersionRefusal(err)
 	}
 	return reply, scheme.ResolveOrg(query.Org), nil
 }

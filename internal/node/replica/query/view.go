@@ -174,7 +174,7 @@ func (v *view) checkQueryVersion(request *pb.SearchRequest) error {
 		return nil
 	}
 	if name := v.generation.GetScheme(request.Org).Scorer.Recency.Attribute; name != "" && !slices.Contains(request.AttributeScope, name) {
-		return apierror.New(apierror.Unavailable, "the router has not received the cluster map of `genswitch upgrade finalize` yet: repeat the request")
+		return apierror.New(apierror.UpgradeBlocked, "the router has not received the cluster map of `genswitch upgrade finalize` yet: repeat the request")
 	}
 	return nil
 }
