@@ -4,13 +4,14 @@ import os
 import random
 import re
 import signal
+import statistics
 import string
 import sys
 import traceback
 
 from local_cluster import start_cluster
 
-PARTITION_COUNT, BATCH_COUNT, BATCH_DOCUMENT_COUNT, MAX_MEGABYTES = 32, 12, 320, 100
+PARTITION_COUNT, BATCH_COUNT, BATCH_DOCUMENT_COUNT, MAX_MEGABYTES, SAMPLE_COUNT = 32, 12, 320, 100, 5
 
 
 def read_anonymous_megabytes(pid: int) -> int:
@@ -26,14 +27,16 @@ def run_scenario(is_control: bool) -> int:
         for batch in range(BATCH_COUNT):
             cluster.write_bulk([{"op": "put", "org": "acme", "id": f"t{batch}-{index}", "version": 1, "body": " ".join(generator.choices(words, k=2000)),
                                  "acl": {"version": 1, "allow": ["everyone"]}} for index in range(BATCH_DOCUMENT_COUNT)])
-        node = cluster.nodes[0]
-        node.stop_process(signal.SIGTERM)
-        node.start_process()
-        cluster.require_success("POST", "/v1/orgs/acme/search", {"query": words[0], "user": "ann"})
-        initial_megabytes = read_anonymous_megabytes(node.child.pid)
-        cluster.require_success("POST", "/v1/orgs/acme/search", {"query": " ".join(words[:85 if is_control else None]), "user": "ann"})
-        added_megabytes = read_anonymous_megabytes(node.child.pid) - initial_megabytes
-    print(f"expected: under {MAX_MEGABYTES} MB; actual: {added_megabytes} MB")
+        node, samples = cluster.nodes[0], []
+        for _ in range(SAMPLE_COUNT):
+            node.stop_process(signal.SIGTERM)
+            node.start_process()
+            cluster.require_success("POST", "/v1/orgs/acme/search", {"query": words[0], "user": "ann"})
+            initial_megabytes = read_anonymous_megabytes(node.child.pid)
+            cluster.require_success("POST", "/v1/orgs/acme/search", {"query": " ".join(words[:85 if is_control else None]), "user": "ann"})
+            samples.append(read_anonymous_megabytes(node.child.pid) - initial_megabytes)
+    added_megabytes = statistics.median(samples)  # The time of a garbage collection changes a sample by up to 40 MB.
+    print(f"expected: under {MAX_MEGABYTES} MB; actual: {added_megabytes} MB, the median of {samples}")
     return int(added_megabytes >= MAX_MEGABYTES)
 
 
