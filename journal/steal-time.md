@@ -20,6 +20,7 @@ Wrong guesses: slow first touches of a restored machine's memory (1.1 GB/s in on
 - `.ci/run` gives each process of the race detector at most four cores. No test's limit changed.
 - `checks/known_bugs/run.py` starts fewer cases at once while few cores are idle.
 - A case that compares a latency, a rate or a peak of memory with a limit has `measures_speed`. If it fails with over 20% steal time, it is reported as inconclusive, with its output.
-  For example, `tls_handshakes_sustain_overload` offers a fixed rate, which half a core cannot serve. **On such a machine these cases can pass, but cannot fail CI.** They are not repeated, and their limits are unchanged.
+  For example, `tls_handshakes_sustain_overload` offers a fixed rate, which half a core cannot serve. **On such a machine these cases can pass, but cannot fail CI.** That is a weaker check, and also covers a crash during such a case. They are not repeated, and their limits are unchanged.
+  Two of them compare memory, since a starved garbage collector raised the peak of `long_query_memory` to 115 MB of its 100. A second reader of the change did not accept that for memory, and it was kept.
 
 Scaling each limit by the steal time would have changed what the cases check. Repeating a failed case would also hide intermittent leaks.

@@ -30,7 +30,8 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
             if not limited_node.killed_pids:
                 outcomes.update(executor.map(send_search, [{"passages": 1, "snippets": False} if round_index % 2 else {}] * CLIENT_COUNT))
         log_event(f"peak_mib={limited_node.peak_mib} outcomes={dict(outcomes)}")
-        return {"killed_count": 0, "has_answered": True}, {"killed_count": len(limited_node.killed_pids), "has_answered": (200, 1) in outcomes}
+        assert limited_node.killed_pids or (200, 1) in outcomes, "no search was answered, so its memory was not measured"
+        return {"killed_count": 0}, {"killed_count": len(limited_node.killed_pids)}
 
 
 if __name__ == "__main__":
