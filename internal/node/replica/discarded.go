@@ -9,7 +9,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog"
-	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
 // Redactor deletes erased organizations from the data of a node's earlier identities. It is not safe for concurrent use.
@@ -46,16 +45,12 @@ func (r *Redactor) RedactIdentity(ctx context.Context, directory string, log cha
 	return errors.Join(err, log.RedactEntries(r.RedactEntry), r.redactStore(ctx, directory, log))
 }
 
-func (c *Config) openDiscardedStore(directory string, onFatalError func(error)) (*store.Store, error) {
-	config := *c
-	config.Directory, config.OnFatalError, config.PurgeLog, config.Logger = directory, onFatalError, nil, c.Logger.With("directory", directory)
-	return config.openStore()
-}
-
 func (r *Redactor) redactStore(ctx context.Context, directory string, log changelog.DiscardedLog) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	discarded, err := r.config.openDiscardedStore(directory, cancel)
+	config := r.config
+	config.Directory, config.OnFatalError, config.PurgeLog, config.Logger = directory, cancel, nil, config.Logger.With("directory", directory)
+	discarded, err := config.openStore()
 	if err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func (s *Service) OfferDiscardedTexts(ctx context.Context, directories []string)
 		if len(unreadable) == 0 || ctx.Err() != nil {
 			return
 		}
-		discarded, err := s.config.openDiscardedStore(directory, func(error) {})
+		discarded, err := store.OpenTextSource(s.config.FS, s.config.FS.PathJoin(directory, storeName), s.config.Logger)
 		if err == nil {
 			s.config.sendTexts(ctx, discarded, unreadable)
 			err = discarded.Close()
@@ -96,7 +96,7 @@ func (c *Config) fetchUnreadableTexts(ctx context.Context, nodes []clustermap.No
 }
 
 // sendTexts serves the nodes concurrently, so that a stalled one takes no time from the others.
-func (c *Config) sendTexts(ctx context.Context, source *store.Store, unreadable unreadableTextsByNode) {
+func (c *Config) sendTexts(ctx context.Context, source store.TextSource, unreadable unreadableTextsByNode) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for id, keys := range unreadable {
@@ -109,7 +109,7 @@ func (c *Config) sendTexts(ctx context.Context, source *store.Store, unreadable 
 }
 
 // sendTextsToNode returns the number of texts that the node has received.
-func (c *Config) sendTextsToNode(ctx context.Context, source *store.Store, id changelog.NodeID, keys [][]byte) (textCount int, _ error) {
+func (c *Config) sendTextsToNode(ctx context.Context, source store.TextSource, id changelog.NodeID, keys [][]byte) (textCount int, _ error) {
 	peer, err := c.dialPeer(id)
 	for err == nil && len(keys) > 0 {
 		request := &pb.RepairTextsRequest{}

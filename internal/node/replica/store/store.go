@@ -85,6 +85,39 @@ type Store struct {
 	background       sync.WaitGroup
 }
 
+// TextSource is the part of a Store that supplies texts to other nodes.
+type TextSource interface {
+	ReadLocalRecord(encodedKey []byte) ([]byte, error)
+	Close() error
+}
+
+// OpenTextSource opens the store in directory for reading only, so a full disk does not block it.
+func OpenTextSource(filesystem vfs.FS, directory string, logger *slog.Logger) (TextSource, error) {
+	s, err := openFiles(Config{FS: filesystem, Directory: directory, Logger: logger, OnFatalError: func(error) {}}, true)
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// openFiles loads no state, and starts no background work.
+func openFiles(config Config, isReadOnly bool) (*Store, error) {
+	texts, err := textfile.Open(config.FS, config.FS.PathJoin(config.Directory, "texts"), config.TextFileBytes)
+	if err != nil {
+		return nil, fmt.Errorf("open store %s: %w", config.Directory, err)
+	}
+	db, err := kv.Open(kv.Config{
+		FS: config.FS, Directory: config.Directory, Logger: config.Logger, OnFatalError: config.OnFatalError, SyncTexts: texts.Sync, PauseAfterWork: config.PauseAfterWork, SyncCountKey: []byte{tableSyncCount},
+		IsReadOnly: isReadOnly,
+	})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), texts.Close())
+	}
+	s := &Store{db: db, config: config, texts: texts, stopBackground: func() {}, observeRelocations: func([]HintedText) {}}
+	s.Reader, s.unreadableTexts.keys = Reader{db, s}, map[TextKey]struct{}{}
+	return s, nil
+}
+
 // Open opens or creates the store in config.Directory.
 func Open(config Config) (*Store, error) {
 	config.TextFileBytes = cmp.Or(config.TextFileBytes, defaultTextFileBytes)
@@ -97,23 +130,16 @@ func Open(config Config) (*Store, error) {
 	if config.SpendDiskBudget == nil {
 		config.SpendDiskBudget = func(context.Context, int64) error { return nil }
 	}
-	texts, err := textfile.Open(config.FS, config.FS.PathJoin(config.Directory, "texts"), config.TextFileBytes)
+	s, err := openFiles(config, false)
 	if err != nil {
-		return nil, fmt.Errorf("open store %s: %w", config.Directory, err)
-	}
-	db, err := kv.Open(kv.Config{
-		FS: config.FS, Directory: config.Directory, Logger: config.Logger, OnFatalError: config.OnFatalError, SyncTexts: texts.Sync, PauseAfterWork: config.PauseAfterWork, SyncCountKey: []byte{tableSyncCount},
-	})
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), texts.Close())
+		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Store{db: db, config: config, texts: texts, stopBackground: cancel, observeRelocations: func([]HintedText) {}}
+	db := s.db
+	s.stopBackground = cancel
 	s.scrubBudget = pressure.NewScrubBudget()
 	s.documentRows = newRowCache(min(pressure.GetBudgetCoreCount()*rowCacheBytesPerCore, maxRowCacheBytes))
 	s.erasures.byOrg = map[string][]*pb.Erasure{}
-	s.unreadableTexts.keys = map[TextKey]struct{}{}
-	s.Reader = Reader{db, s}
 	if err = s.upgradeFormat(); err == nil {
 		err = errors.Join(db.CheckSyncCount(), s.loadGarbage(), s.loadErasures(), s.loadDetachedACLOrgs())
 	}

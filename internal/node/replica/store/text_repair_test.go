@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -319,4 +320,21 @@ func TestMissingTextFileIsDamageOfItsTexts(t *testing.T) {
 	require.NoError(t, damaged.VerifyAllTexts(t.Context()))
 	damaged.SetFetchText(failFetch)
 	require.NoError(t, readAllTexts(damaged))
+}
+
+func TestTextSourceReadsWithoutWriting(t *testing.T) {
+	filesystem := vfs.NewCrashableMem()
+	writer := openIdleWriter(t, filesystem)
+	writer.ApplyOperation(newLongPut(1, 1))
+	require.NoError(t, writer.Sync())
+	source, err := store.OpenTextSource(errorfs.Wrap(filesystem.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWrite {
+			t.Errorf("operation %v on %s needs disk space", operation.Kind, operation.Path)
+		}
+		return nil
+	})), "store", slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	overwriteTextFiles(t, filesystem, 100, []byte("damage"))
+	writer.SetFetchText(func(_ store.TextKey, key []byte) ([]byte, error) { return source.ReadLocalRecord(key) })
+	require.NoError(t, errors.Join(readAllTexts(writer), source.Close()))
 }

@@ -50,6 +50,8 @@ type Config struct {
 	PauseAfterWork func(duration time.Duration)
 	// SyncCountKey is reserved for the number of the last Sync.
 	SyncCountKey []byte
+	// IsReadOnly makes Open create no file, so that it does not wait for space on a full disk.
+	IsReadOnly bool
 }
 
 // DB is a Pebble database without a write-ahead log.
@@ -104,6 +106,7 @@ func (d *DB) buildOptions() *pebble.Options {
 		FS:                          d.filesystem,
 		Logger:                      logger{config.Logger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
+		ReadOnly:                    config.IsReadOnly,
 		DisableWAL:                  true,
 		CacheSize:                   getCacheBytes(),
 		MemTableSize:                memTableBytes,
