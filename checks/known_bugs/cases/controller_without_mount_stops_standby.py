@@ -12,10 +12,11 @@ from local_cluster import Cluster, Process, log_event, poll_until, run_case, sta
 CLUSTER_FLAGS = ("--routers", "1", "--partitions", "1")
 
 
-def restart_as_controller(cluster: Cluster, node: Process, hidden_directory: str | None) -> None:
+def restart_as_controller(cluster: Cluster, node: Process, hidden_directory: str | None, setup_command: str = "true") -> None:
+    """Restart node with an empty hidden_directory, in which setup_command runs first, and let it lead the control group."""
     node.stop_process(signal.SIGTERM)
     if hidden_directory:
-        node.argv = ["unshare", "-m", "sh", "-c", 'mount -t tmpfs tmpfs "$0" && exec "$@"', hidden_directory, *node.argv]
+        node.argv = ["unshare", "-m", "sh", "-c", f'mount -t tmpfs tmpfs "$0" && (cd "$0" && {setup_command}) && exec "$@"', hidden_directory, *node.argv]
     node.start_process()
     # A rolling restart of the other nodes moves the leadership.
     for _ in range(20):

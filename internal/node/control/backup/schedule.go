@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -165,6 +166,10 @@ func (c *Coordinator) takeDueBackup(ctx context.Context, url string, interval ti
 		return computeScheduleDelay(time.Now(), time.Unix(0, state.lastBackup.Load().GetStartTime()), interval, lastRestore)
 	}
 	j, err := c.openScheduledJob(ctx, url)
+	if apierror.HasCode(err, apierror.StorageFailed) && strings.HasPrefix(url, "file:") {
+		// A mount can hang on this node alone. The errors of a storage service would move the leadership at random.
+		defer c.preferLeaderWithRepository(ctx, url, 2)
+	}
 	if err == nil && state.lastBackup.Load() == nil {
 		_, err = j.readChainEnd(ctx)
 	}
