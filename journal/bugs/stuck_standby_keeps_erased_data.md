@@ -7,6 +7,7 @@
 **Cause** An upload sends its erasures after its last chunk.
 
 **Fix** After a missing or damaged chunk, a following restore commits an upload of only the erasures, as an activation does. They are those that the failed upload would have installed.
+Later the same was added for a chunk that the storage cannot read, which counts after a minute of retries (`--unreadable`).
 
 Reading that path showed a second bug. If such an upload was unfinished and the restore followed again, `planUpload` took it for one of the last complete backup, read an empty chain, and panicked.
 An interrupted activation could already leave that state. The plan now replaces that upload. Earlier releases keep the panic, so the fix applies only at cluster version 2.

@@ -1,11 +1,13 @@
 """Erased data must leave the files of a standby whose next backup lacks a chunk. The standby must continue once the chunk is back.
 
 The standby is down while the primary writes, erases and takes two backups. With --control, no chunk is missing.
+With --unreadable, reading the chunk fails instead, which takes over a minute.
 """
 import glob
 import os
 import secrets
 import signal
+import sys
 import tempfile
 
 from bulk_line_support import SINGLE_NODE_FLAGS
@@ -29,13 +31,17 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         (chunk_path,) = glob.glob(f"{directory}/search/chunks/backups/*2/*")
         if not is_control:
             os.rename(chunk_path, f"{directory}/chunk")
+            if "--unreadable" in sys.argv:
+                os.mkdir(chunk_path)
         node.start_process()
         assert standby.wait_until_healthy()
-        poll_until(lambda: not list_files_with_marker(node, marker), ERASURE_TIMEOUT_SECONDS)
+        poll_until(lambda: not list_files_with_marker(node, marker), ERASURE_TIMEOUT_SECONDS + 70 * os.path.isdir(chunk_path))
         remaining_files, (_, status) = list_files_with_marker(node, marker), standby.run_command("restore", "status")
         log_event(status)
         if not is_control:
             assert os.path.basename(chunk_path) in status, "the standby does not report the missing chunk"
+            if os.path.isdir(chunk_path):
+                os.rmdir(chunk_path)
             os.rename(f"{directory}/chunk", chunk_path)
         exit_code, output = standby.run_command("restore", "activate")
         log_event("restore activate:", exit_code, output)
