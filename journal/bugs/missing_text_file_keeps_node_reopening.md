@@ -13,4 +13,4 @@ A missing file with a number above all others is still corruption.
 **Test** `store.TestMissingTextFileIsDamageOfItsTexts`, and both scripts.
 
 **Limit** If the newest file is missing, the next append reuses its number before any collection. The old locations then count as live bytes of the new file, so a scrub can miss
-erased text there. A temporary unit test showed that, also before this fix. Storing the last number would fix it, and was not built.
+erased text there (`missing_newest_text_file_keeps_erased_text`, as in 5489277e). A fix must store the last number, which changes the store's format. It was not built.
