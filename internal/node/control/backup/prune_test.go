@@ -63,7 +63,7 @@ func TestWrongClockOfOneBackupPrunesNoRecentBackup(t *testing.T) {
 }
 
 func TestScheduleFailsAndPrunesNothingWhileARecoveryHasClosedAScope(t *testing.T) {
-	for id, isRecovered := range map[string]bool{"recovered-1-0": true, "restore-1": false} {
+	for id, isRecovered := range map[string]bool{"recovered-1-0": true, "restore-1": false, "recovered-acme": false, "recovered-2027-01-10": false} {
 		f := newFixture(t)
 		f.addBackup(1, 1, time.Hour)
 		f.addBackup(2, 2, 0)

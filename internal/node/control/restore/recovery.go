@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -16,6 +17,9 @@ import (
 )
 
 const recoveredIDPrefix = "recovered-"
+
+// recoveredIDPattern matches the results of newRecoveredRestoreID. Clients choose IDs with that prefix too.
+var recoveredIDPattern = regexp.MustCompile(`^` + recoveredIDPrefix + `[1-9]\d*-(0|[1-9]\d*)$`)
 
 // dataLossRemedy ends each refusal that protects a split organization's denials.
 const dataLossRemedy = "stop the searches of the split organizations, add --accept-data-loss, and send all their memberships again"
@@ -237,7 +241,7 @@ func newRecoveredRestoreID(next *pb.ClusterMap) string {
 
 // IsFromRecovery reports whether a recovery has started running. Unlike other restores, it can leave partitions of its scope open for writes.
 func IsFromRecovery(running *pb.Restore) bool {
-	return strings.HasPrefix(running.Id, recoveredIDPrefix)
+	return recoveredIDPattern.MatchString(running.Id)
 }
 
 // CheckRecoveredScopes fails if m has a restore for which IsFromRecovery holds, and which waits for the operator.
