@@ -12,3 +12,4 @@ Storing the maximum of a backup's time and its parent's was rejected for that re
 **Test** `TestWrongClockOfOneBackupPrunesNoRecentBackup`, and the case of this name.
 
 **Cost** A pruning reads each manifest that it deletes, 16 at a time. The backup with the late clock itself counts as old once all before it are.
+A permanent read error of one of them fails the pruning, which the model-run test of this fix found. Skipping it could delete a recent backup after a transient error.
