@@ -1,13 +1,13 @@
 # Which bugs stay open, and why?
 
-Each item is one row of [the known issues](../README.md#known-issues), except that the two ways to lose a last intact text are separate. A name is that of its script.
+Each item is one row of [the known issues](../README.md#known-issues), except that the three ways to lose a last intact text are separate. A name is that of its script.
 Ranks: 1 loses data or leaks; 2 is a wrong answer, a false report or an outage from ordinary use; 3 is another outage; 4 is another broken promise.
 
 | Group | Rank 1 | 2 | 3 | 4 | All |
 | --- | --- | --- | --- | --- | --- |
 | Tried and failed | 2 | 7 | 4 | 2 | 15 |
 | Unfixable, or outside the fault model | 7 | 2 | 4 | 5 | 18 |
-| Not reached | 3 | 6 | 11 | 16 | 36 |
+| Not reached | 4 | 6 | 11 | 17 | 38 |
 
 ## Tried and failed
 
@@ -63,6 +63,7 @@ No fix was tried for these. Many are what remains after a fix, and some have a d
 | Rank | Bug |
 | --- | --- |
 | 1 | [`crashed_volume_loses_last_intact_text`](bugs/crashed_volume_loses_last_intact_text.md) |
+| 1 | [`full_peers_lose_last_intact_text`](bugs/full_peers_lose_last_intact_text.md) |
 | 1 | [Empty memberships after `recover`, if a survivor missed two restores](bugs/recover_opens_memberships_of_unlisted_restore.md) |
 | 1 | [Denials of a removed `copy_to` beside a readable value, or in a nested field](bugs/opensearch_import_drops_denial_of_removed_copy.md) |
 | 2 | [`earlier_repair_forgets_its_mistake_before_finalization`](bugs/earlier_repair_forgets_its_mistake_before_finalization.md) |
@@ -98,3 +99,4 @@ No fix was tried for these. Many are what remains after a fix, and some have a d
 | 4 | [Records that an import withholds after one without an `id`](lines-without-id.md#cost) |
 | 4 | [A backup that overlaps the end of a restore after `recover`](bugs/backup_after_recover_omits_open_partitions.md) |
 | 4 | [The previous release's results until a router has the finalization's map](bugs/paused_router_searches_by_version_1_after_finalization.md) |
+| 4 | [A manifest with a permanent read error fails every pruning](bugs/late_clock_prunes_backups_within_keep.md), which is deliberate |
