@@ -124,7 +124,6 @@ are those of the commit and machine that an entry describes.
 | [Last intact text](last-intact-text.md) | How does a returning volume keep the last intact copy of a text? |
 | [Limits of replication](replication-limits.md) | Which suspected losses are no bugs, and which have no fix? |
 | [Interrupted transfers](interrupted-transfers.md) | Why does a slow snapshot never complete beside erasures? |
-| [Interrupted transfers](interrupted-transfers.md) | Can a slow snapshot transfer complete while organizations are erased? |
 
 ## Cluster and operations
 
@@ -168,6 +167,7 @@ are those of the commit and machine that an entry describes.
 | --- | --- |
 | [History checker](history-checker.md) | How is a record of requests checked against the promises? |
 | [Chaos](chaos.md) | Which bugs did seeded faults find? |
+| [Open bugs](open-bugs.md) | Which bugs stay open: tried and failed, unfixable, or not reached? |
 | [Steal time](steal-time.md) | Why did CI fail on a commit that had passed? |
 | [Intermittent tests](intermittent-tests.md) | Why did tests fail at times, and which run on a fake clock? |
 | [The duration of the tests](test-duration.md) | Where does their time go, and which run only in CI? |

@@ -6,8 +6,9 @@
 
 **Cause** A line with `"id"` and without `op` counted as a put, also if it was truncated. [Puts may pass a put without an ID](../lines-without-id.md).
 
-**Fix** A truncated line without a readable `op` or `id` concerns its whole organization.
+**Fix** Only plain documents pass malformed JSON without a readable `op` or `id`. The first fix treated a line without a final brace specially, and [three](import_takes_malformed_set_acl_for_put.md) [other](import_put_passes_update_truncated_after_brace.md) [inputs](import_trusts_truncated_integer_id.md) still leaked.
+If no put could pass such a line, one unescaped line break in a dump would stop its import.
 
 **Test** The case of this name.
 
-**Cost** Such a line withholds its organization's later records.
+**Cost** Such a line withholds its organization's later lines with `op`. In an input that mixes both forms, a plain document still passes it.

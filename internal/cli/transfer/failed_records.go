@@ -19,6 +19,8 @@ type failureClass int
 const (
 	// passedByNoPut is for a record that may have changed what a put only repeats.
 	passedByNoPut failureClass = iota
+	// passedByDocumentWithACL is for a malformed line, which is a put only in an input of plain documents.
+	passedByDocumentWithACL
 	// passedByPutWithACL is for a put or a delete.
 	passedByPutWithACL
 	// passedByAnyPut is for a put that certainly has no ACL.
@@ -59,6 +61,8 @@ func (f *failedRecords) addRecord(failed *recordKey) {
 	class := passedByNoPut
 	if failed.lacksOnlyID && !failed.hasACL && failed.op == client.OpPut {
 		class = passedByAnyPut
+	} else if failed.mayHaveOp && failed.op == client.OpPut {
+		class = passedByDocumentWithACL
 	} else if failed.op == client.OpPut || failed.op == client.OpDelete {
 		class = passedByPutWithACL
 	}
@@ -74,7 +78,7 @@ func (f *failedRecords) findScope(key *recordKey) (scope withholding.Scope, must
 	for class := range failureClassCount {
 		failure, isFound := f.byClass[class].FindFailure(key.describeLine())
 		if isFound && class != passedByNoPut && failure.IsDocument && failure.ID == "" {
-			isFound = key.op != client.OpPut || class == passedByPutWithACL && !key.hasACL
+			isFound = key.op != client.OpPut || class != passedByAnyPut && !key.hasACL || class == passedByDocumentWithACL && key.hasOp
 			// A placeholder without an ID would also withhold the later puts of its request.
 			failure.ID = cmp.Or(key.id, unknownDocumentID)
 		}

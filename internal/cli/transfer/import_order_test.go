@@ -312,7 +312,7 @@ func TestPutWithACLPassesOnlyAPutOrDeleteWithoutID(t *testing.T) {
 	passing, following := []string{`{"op":"put","org":"acme","id":"a"}`, acl, put}, []string{`{"op":"put","org":"acme"}`, acl, put}
 	for failed, expected := range map[string][]string{
 		`{"attributes":{"group":"g"}}`: passing, `{"id":1.5}`: passing, `{"id":"\ud800"}`: passing, `{"id":"` + strings.Repeat("a", 257) + `"}`: passing,
-		`{"attributes":{"a":NaN},"id":"t"}`: passing, `{"op":"delete","id":""}`: passing,
+		`{"attributes":{"a":NaN},"id":"t"}`: {passing[0], acl, `{"op":"put","org":"acme","id":"t"}`, put}, `{"op":"delete","id":""}`: passing,
 		`{"op":"set_attributes"}`: following, `{"op":"set_acl"}`: following, `{"op":"await_text"}`: following,
 	} {
 		for _, isResumed := range []bool{false, true} {
@@ -331,6 +331,16 @@ func TestPutWithACLPassesOnlyAPutOrDeleteWithoutID(t *testing.T) {
 			require.Equal(t, isResumed, summary.ResumedCount == 1, failed)
 			require.EqualValues(t, 1, summary.RefusedCount, failed)
 		}
+	}
+}
+
+func TestPlainDocumentWithACLPassesAMalformedLine(t *testing.T) {
+	for _, failed := range []string{`{"attributes":{"a":NaN},"id":"t"}`, `{"body":"a","id":"t-`, `{"id":17`} {
+		mock := startMockBulk(t)
+		input := failed + "\n" + `{"id":"t","version":3,"acl":{"version":3}}`
+		_, err := importReader(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
+		require.NoError(t, err)
+		require.Equal(t, []string{`{"op":"put","org":"acme","id":"t","version":3,"acl":{"version":3}}`}, mock.lines, failed)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,6 +25,7 @@ func TestEstimateIsNearTheSizeOfTheBuiltGeneration(t *testing.T) {
 			f.applyOperation(storetest.NewPut(fmt.Sprint("org", random.IntN(1+random.IntN(30))), fmt.Sprint(document), 1, body.String(), nil))
 		}
 		f.reopenGeneration(true)
+		f.indexer.diskSampleTimeout = time.Hour // After a timeout, the estimate uses no sample.
 		estimate, err := f.indexer.EstimateBuild(t.Context(), &pb.EstimateBuildRequest{Scheme: f.index.GetSettings().Scheme, IsDiskOnly: true},
 			[]*catalog.Catalog{f.index.catalog}, 1)
 		require.NoError(t, err)

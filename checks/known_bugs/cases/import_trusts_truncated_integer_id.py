@@ -1,0 +1,29 @@
+"""A line that ends within an integer id has no readable id, so no put of the import may pass it.
+
+A set_acl that restricts document 1734 to group:legal ends after `"id": 17`. The next put adds a password, and repeats the document's first ACL.
+With --control, the id is a string, and the line ends at the same digit.
+"""
+import json
+from pathlib import Path
+
+from bulk_line_support import SINGLE_NODE_FLAGS, build_acl, build_put, send_lines
+from local_cluster import log_event, run_case, start_cluster
+
+SECRET = "hunter2"
+
+
+def run_scenario(is_control: bool) -> tuple[bool, bool]:
+    first_acl, document_id = build_acl(1, "everyone"), "1734" if is_control else 1734
+    restriction = json.dumps({"op": "set_acl", "id": document_id} | build_acl(2, "group:legal"))
+    lines = [restriction[:restriction.index("1734") + 2], json.dumps(build_put(8, f"The password is {SECRET}.", id=document_id, acl=first_acl))]
+    with start_cluster(*SINGLE_NODE_FLAGS) as cluster:
+        assert send_lines(cluster, "acme", [build_put(7, "A ticket", id="1734", acl=first_acl)]) == [200]
+        Path(cluster.directory, "changes.ndjson").write_text("\n".join(lines) + "\n")
+        exit_code, output = cluster.run_command("import", "changes.ndjson", "--org", "acme", timeout=60)
+        log_event(exit_code, output)
+        assert exit_code in (3, 5)
+        return False, SECRET in str(cluster.send_request("GET", "/v1/orgs/acme/documents/1734?user=eve"))
+
+
+if __name__ == "__main__":
+    run_case(run_scenario)
