@@ -41,7 +41,7 @@ Both deletions first ask for those keys, and send the texts. That needs no kept 
 The text is also lost if the offering node had crashed before its store was flushed (`crashed_volume_loses_last_intact_text`). The removal stops the replica before it has replayed its log, and the offer reads only the store.
 Both the removal and the end of a retired identity would have to wait for the replay and a flush. That was not built.
 
-It is lost too if no snapshot, read or verifier has reached it yet, if the nodes that know of it do not answer within 2 s or cannot write it (`full_peers_lose_last_intact_text`), or if the offering node stops during the offer of a removed replica.
+It is lost too if no snapshot, read or verifier has reached it yet, if the nodes that know of it do not answer within 2 s or cannot write it (`full_peers_lose_last_intact_text`), or if the offering node is killed during the offer of a removed replica.
 
 Rejected: a peer that reads all texts of the range when asked. A returning node removes all its replicas at once, so unpaced reads would delay searches, and paced ones would keep unredacted replicas beyond the bound of an erasure.
 

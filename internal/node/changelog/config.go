@@ -56,7 +56,7 @@ type Config struct {
 	// MayHoldLastCopy, if set, reports whether a part of the state of a replica that has missed a split is on no other running node.
 	// A snapshot or a removal waits meanwhile.
 	MayHoldLastCopy func(context.Context, GroupID) bool
-	// PrepareRemoval, if set, runs after a removed replica has stopped, and before its state machine is destroyed.
+	// PrepareRemoval, if set, runs after a removed replica has stopped, and before its state machine is destroyed. It must have its own timeout.
 	PrepareRemoval func(context.Context, GroupID)
 	// OnFatalError is called at most once, after the host has stopped all groups.
 	OnFatalError func(error)

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -234,10 +235,8 @@ func (g *Group) removeReplica() {
 			return
 		}
 		if prepareRemoval := g.host.config.PrepareRemoval; prepareRemoval != nil {
-			// A host that stops because its identity is retired keeps the state, as part of the discarded data.
-			if prepareRemoval(g.host.context, g.id); g.host.context.Err() != nil {
-				return
-			}
+			// Close waits for this. A drained node does not start again, so it must finish the removal.
+			prepareRemoval(context.WithoutCancel(g.host.context), g.id)
 		}
 		g.applier.syncMutex.Lock()
 		defer g.applier.syncMutex.Unlock()
