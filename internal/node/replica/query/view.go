@@ -173,7 +173,7 @@ func (v *view) checkQueryVersion(request *pb.SearchRequest) error {
 	if len(request.AttributeScope) == 0 || !search.IsVersion1(request) || version.GetVersion(v.Configuration) < version.Version2 {
 		return nil
 	}
-	if name := v.generation.GetScheme(request.Org).Scorer.Recency.Attribute; name != "" && !slices.Contains(request.AttributeScope, name) {
+	if recency := v.generation.GetScheme(request.Org).Scorer.Recency; recency.Attribute != "" && recency.Boost > 0 && !slices.Contains(request.AttributeScope, recency.Attribute) {
 		return apierror.New(apierror.UpgradeBlocked, "the router has not received the cluster map of `genswitch upgrade finalize` yet: repeat the request")
 	}
 	return nil
