@@ -6,9 +6,9 @@
 
 **Cause** Backups omit the scope of every running restore, and schedules wait for that of a cluster, since such a scope takes no write. That is false for a restore that a recovery has started.
 
-**Fix** While such a restore waits for the operator, `recover` warns, `backup create` fails, and a schedule reports a failure and prunes nothing. The other organizations are still saved: one closed scope must not stop their backups and erasures.
+**Fix** While such a restore waits for the operator, `recover` warns, `backup create` fails, and a schedule reports a failure, and [keeps the last backup of that scope](prune_after_recover_deletes_last_backup_of_org.md). The other organizations are still saved: one closed scope must not stop their backups and erasures.
 Saving the open partitions was rejected, since that can be the documents of a split organization without its memberships.
 
-**Test** `backup.TestScheduleFailsAndPrunesNothingWhileARecoveryHasClosedAScope`, and both cases.
+**Test** `backup.TestScheduleFailsAndKeepsTheLastBackupOfAScopeThatARecoveryHasClosed`, and both cases.
 
 **Cost** A backup that overlaps the activation or cancellation of that restore omits the scope without a failure, like any restore's. The next one has it.

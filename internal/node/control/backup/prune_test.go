@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/repository"
 )
 
 // Every set of manifests before the latest is unreadable in turn. Backup N is 6 - N hours old.
@@ -62,11 +63,38 @@ func TestWrongClockOfOneBackupPrunesNoRecentBackup(t *testing.T) {
 	}
 }
 
-func TestScheduleFailsAndPrunesNothingWhileARecoveryHasClosedAScope(t *testing.T) {
+func (f *fixture) addOmittingBackup(sequence uint64, omittedOrgs ...string) {
+	f.addManifest(&pb.BackupManifest{Kind: repository.KindBackup, Sequence: sequence, FirstSequence: sequence, CutId: sequence, OmittedOrgs: omittedOrgs})
+}
+
+// No restore is running, as after an activation. Backup 3 is an increment of backup 2.
+func TestPruningKeepsTheLastBackupOfEachOmittedOrg(t *testing.T) {
+	f := newFixture(t)
+	requirePrunedCount := func(expected uint64) {
+		actual, err := f.newJob().pruneBackups(t.Context(), 0, func(minSequence uint64) (uint64, error) { return minSequence, nil })
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	for index, firstSequence := range []uint64{1, 2, 2} {
+		f.addBackup(uint64(index+1), firstSequence, time.Hour)
+	}
+	f.addOmittingBackup(4, "acme", "globex")
+	f.damageObject("backups/*-%d", 4)
+	f.addOmittingBackup(5, "acme")
+	f.addOmittingBackup(6, "acme", "globex")
+	requirePrunedCount(1)
+	requirePrunedCount(0)
+	f.addOmittingBackup(7, "globex")
+	requirePrunedCount(3)
+	f.addOmittingBackup(8)
+	requirePrunedCount(3)
+}
+
+func TestScheduleFailsAndKeepsTheLastBackupOfAScopeThatARecoveryHasClosed(t *testing.T) {
 	for id, isRecovered := range map[string]bool{"recovered-1-0": true, "restore-1": false, "recovered-acme": false, "recovered-2027-01-10": false} {
 		f := newFixture(t)
 		f.addBackup(1, 1, time.Hour)
-		f.addBackup(2, 2, 0)
+		f.addOmittingBackup(2, "acme")
 		schedule := &pb.BackupSchedule{Url: f.url, IntervalSeconds: 2, KeepSeconds: 2}
 		f.updateMap(func(next *pb.ClusterMap) {
 			next.BackupSchedules = []*pb.BackupSchedule{schedule}
