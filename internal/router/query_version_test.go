@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -41,6 +42,31 @@ func TestCursorKeepsTheQueryVersionOfItsFirstPage(t *testing.T) {
 	f.finalizeUpgrade()
 	requireVersion(earlierCursor, 1)
 	requireVersion(requireVersion("", 2), 2)
+}
+
+func TestRefusedSearchIsRepeatedAtVersion2UnlessItHasACursor(t *testing.T) {
+	var f *fixture
+	m := newSearchModel()
+	m.onSearch = func(request *fakeSearch) (*pb.SearchResponse, error) {
+		if request.QueryVersion < 2 {
+			f.finalizeUpgrade()
+			return nil, apierror.New(apierror.UpgradeBlocked, "version 1 is refused")
+		}
+		return m.answerSearch(request)
+	}
+	started := startFixture(t, &m.fakeNode)
+	m.runLocked(func() { f = started })
+	query := splitQuery
+	page, err := f.client.Search(t.Context(), splitOrg, query)
+	require.NoError(t, err)
+	query.Cursor = page.NextCursor
+	require.NotEmpty(t, query.Cursor)
+	_, err = f.client.Search(t.Context(), splitOrg, query)
+	require.NoError(t, err, "the cursor must have version 2")
+
+	text, err := f.server.pager.Codec.EncodeCursor(splitOrg, "q", cursor.Position{GenerationID: 1, Statistics: &pb.Statistics{}})
+	require.NoError(t, err)
+	f.expectProblem("POST /v1/orgs/"+splitOrg+"/search", strings.NewReader(fmt.Sprintf(`{"query":"q","user":"u","cursor":%q}`, text)), 503, "version 1 is refused")
 }
 
 // Nodes omit the recency boost for a scope without its attribute, from version 2 on.

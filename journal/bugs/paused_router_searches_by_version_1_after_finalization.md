@@ -6,9 +6,9 @@
 
 **Cause** Both follow the router's map, and the finalization waits only for the partitions.
 
-**Fix** A finalized partition answers 503 to exactly those searches of version 1 that would reveal the attribute. Before it refuses `add_fence`, a router asks the control group for its map.
+**Fix** A finalized partition refuses exactly those searches of version 1 that would reveal the attribute. Before it refuses `add_fence`, a router asks the control group for its map.
 Raising the base revision of the recent revocations would stop every outdated router, but would fail requests of all tokens at each finalization.
 
 **Test** Both cases.
 
-**Cost** Such tokens can get 503 until their router has the map. Its other searches have the previous release's results until then.
+**Cost** Such tokens can get 503 with a cursor, or if their router [cannot fetch the map](finalization_fails_searches_of_current_routers.md). Its other searches have the previous release's results until then.

@@ -8,7 +8,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
-	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
 // FetchStatistics returns the generation that would answer query, with its statistics and the organization's scheme.
@@ -17,8 +16,7 @@ func (s *Searcher) FetchStatistics(ctx context.Context, query *pb.SearchRequest)
 	orgRange := keyspace.GetOrgRange(query.Org)
 	var scheme *analysis.Scheme
 	reply, err := followGenerationChanges(ctx, query, func() (*pb.PartitionStatistics, error) {
-		reply, err := routing.FollowSplits(ctx, s.Routing, orgRange, func(current *clustermap.Map) (*pb.PartitionStatistics, error) {
-			setQueryVersion(query, current)
+		reply, err := followMapChanges(ctx, s, query, func(current *clustermap.Map, query *pb.SearchRequest) (*pb.PartitionStatistics, error) {
 			return s.newDistributedSearch(ctx, current.FindPartitions(orgRange), query).CollectStatistics(s.guessGenerationID(query))
 		})
 		if err == nil {
@@ -27,7 +25,7 @@ func (s *Searcher) FetchStatistics(ctx context.Context, query *pb.SearchRequest)
 		return reply, err
 	})
 	if err != nil {
-		return nil, nil, convertVersionRefusal(err)
+		return nil, nil, err
 	}
 	return reply, scheme.ResolveOrg(query.Org), nil
 }
