@@ -5,9 +5,9 @@ Ranks: 1 loses data or leaks; 2 is a wrong answer, a false report or an outage f
 
 | Group | Rank 1 | 2 | 3 | 4 | All |
 | --- | --- | --- | --- | --- | --- |
-| Tried and failed | 2 | 7 | 4 | 2 | 15 |
+| Tried and failed | 3 | 7 | 4 | 2 | 16 |
 | Unfixable, or outside the fault model | 7 | 2 | 4 | 5 | 18 |
-| Not reached | 4 | 6 | 11 | 17 | 38 |
+| Not reached | 4 | 6 | 11 | 19 | 40 |
 
 ## Tried and failed
 
@@ -17,6 +17,7 @@ Code was written for each, and the bug still shows.
 | --- | --- | --- |
 | 1 | [`late_volume_loses_text_after_peers_restart`](bugs/late_volume_loses_text_after_peers_restart.md) | [Two attempts failed, and a third covers only known damage](last-intact-text.md). |
 | 1 | In an import, an older put passes a record without an `id` | [Three patches of the router's rule still leaked](lines-without-id.md). The importer's options were rejected on paper. |
+| 1 | [`import_document_passes_truncated_set_acl`](bugs/import_document_passes_truncated_set_acl.md) | Withholding everything after a truncated line left similar inputs, and stopped dumps. |
 | 2 | [`alternating_lines_delay_revocation`](bugs/alternating_lines_delay_revocation.md) | [Both groupings broke the promised order](grouped-memberships.md). |
 | 2 | [`slow_text_misses_visibility_bound`](bugs/slow_text_misses_visibility_bound.md) | Indexing fell from 18 to 7 s, which a busy core exceeds. |
 | 2 | [`large_text_waits_for_earlier_large_text`](bugs/large_text_waits_for_earlier_large_text.md) | Both remedies delayed other writes. |
@@ -98,5 +99,7 @@ No fix was tried for these. Many are what remains after a fix, and some have a d
 | 4 | [Erased data on a standby that cannot load](bugs/stuck_standby_keeps_erased_data.md) |
 | 4 | [Records that an import withholds after one without an `id`](lines-without-id.md#cost) |
 | 4 | [A backup that overlaps the end of a restore after `recover`](bugs/backup_after_recover_omits_open_partitions.md) |
-| 4 | [The previous release's results until a router has the finalization's map](bugs/paused_router_searches_by_version_1_after_finalization.md) |
+| 4 | [The previous release's results, or 503, until a router has the finalization's map](bugs/paused_router_searches_by_version_1_after_finalization.md) |
 | 4 | [A manifest with a permanent read error fails every pruning](bugs/late_clock_prunes_backups_within_keep.md), which is deliberate |
+| 4 | [A chosen restore ID that has the form of one from `recover`](bugs/restore_id_reads_as_recovery.md) |
+| 4 | [A pruning of the last backup of an organization that is being restored](bugs/prune_after_recover_deletes_last_backup_of_org.md) |
