@@ -37,6 +37,12 @@ The scripts are in `checks/known_bugs`. Ranks: 1 loses data or leaks; 2 is a wro
 | Bulk requests and transfers | The four commits up to 780c8d82 | 15 | 1, 2, 5, 6, 71, 72: 8,000 trials at both cluster versions, without faults of nodes | 2, 2, 0, 1 | One control did not finish, and got a faster link. |
 | Later fixes of restores, indexing and OpenSearch | 855c6ec5 | 9 | 1, 101 to 103: triple recoveries, nine planned moves, replaced disks, splits, erasures | 1, 0, 1, 0 | One gate failed on an overloaded machine, and one request of the harness was invalid. |
 | Later fixes of bulk requests and congestion, with a recorded history | 855c6ec5 | 13 | 901 to 904: mixed releases and finalizations, backups, pauses, floods, power losses; 1,951 bulk histories | 2, 0, 0, 2 | All four seeds first failed, since the checker still exempted a put with an ACL from its document's failure. With today's rule, the same records have only two timing violations, on a router of 5489277e. |
+| Core, with a recorded history | 90f05a63 | 45 | 101 to 108, 111 to 124, 131: the earlier faults, torn sectors, repeated power losses, 103 kinds of file damage, clock steps under QEMU, three finalizations | 1, 0, 1, 0 | Two of 23 seeds failed through the harness. Some pages of the feed took 8 to 25 s at a load average of 200, without a control. The checker detected 8 of 8 planted bugs and 106 of 106 changed records. |
+| Clients and connectors | 90f05a63 | 45 | 1 to 8, 11, 21 to 24, 31 to 33, 41 to 44: kills, pauses, lost majorities, low disks; up to 1.5 million lines; 636 CSV files | 6, 0, 1, 0 | In seed 11, the feeder's outbox did not drain within 40 s, which two replays and 135 rounds did not repeat. A row's leading Ctrl-Z is dropped. |
+| Operator's tools | 90f05a63 | 38 | 101, 102, 106, 107, 111, 114, 115, 122, 133, 143: kills, pauses, reboots, drains, rotations, S3 faults, mixed releases; 33 recoveries | 4, 1, 0, 1 | Seed 106 aborted in the harness. 114 and 115 failed a raw comparison of exports, and passed a normalized one. |
+| Lines without an ID, OpenSearch and HAProxy | c9acec48 | 20 | 1 to 6: overload, `--resume`, unfinalized clusters; 12 floods | 2, 2, 1, 0 | Three pairs of feeder runs had failing controls. Under overload, 3 of 4,200 imports briefly showed an older put to unchanged readers. |
+| Offered texts, recoveries and prunings | c9acec48 to a809fc30 | 24 | 1 to 3: drains, pauses, kills, returning volumes, damaged texts, erasures | 2, 1, 1, 2 | Two errors of the harness. One lead became `drained_node_keeps_removed_replica`. |
+| Later fixes of imports, backups and the finalization, with a recorded history | 54843edc, 097b036e | 12 | 101, 113: the default faults, mixed releases; four recoveries | 7, 1, 1, 0 | No violation in either history. |
 
 Every test of a fix found a regression or a gap in it.
 
@@ -62,6 +68,10 @@ The testers compared each changed script and test with its original, except the 
 | `simulation`'s request model accepts a needless closure by a withheld put with an ACL | Restored behind an edit with 409. Behind a failed `set_acl`, a refusal of the put is invisible to the model, so `TestWithheldPutClosesNoACLThatItOnlyWidens` asserts both cases. It fails on a planted closure. |
 | The router's tests no longer covered a failed read of an ACL at cluster version 1 | `TestLineWhoseStoredACLIsUnreadableIsWithheldAndClosesIt` does. It fails if that error is ignored. |
 | `TestRetriedPutPassesNoWithheldRevocation` no longer splits its lines into windows | Kept, since its original put now gets 424. If a new document's refused put is in an earlier window than the invalid line, its ACL is omitted, and the withheld `set_acl` closes nothing, as across requests. |
+| `long_query_memory` takes the median of five samples | Kept. One sample exceeded the limit in one of 12 runs on an idle machine, depending on the garbage collector. The median is about 70 MB, and 113 MB on 5489277e. |
+| `token_checks_take_hedge_tokens_on_slow_links` starts with 8 further searches | Kept. Its first request had a margin of 70 ms, before the pause that it tests. The code before its fix still fails. |
+| `huge_token_passages_exceed_node_memory` is inconclusive if no search is answered | Kept. A killed node still fails it. |
+| The cases with `measures_speed` | [Kept](steal-time.md). |
 
 ## Known issues that a script did not reproduce
 
@@ -76,4 +86,12 @@ Each had one attempt, with the whole cluster on one core.
 
 ## Not covered
 
-Steps of the wall clock in a recorded history of an unchanged binary, read rounds and term jumps with targeted faults, Amazon S3, NFS and Kubernetes.
+Steps of the wall clock under more than a light load, delayed links in a recorded history, read rounds and term jumps with targeted faults, Amazon S3, NFS and Kubernetes.
+
+These leads were not pursued:
+
+- A restore of the cluster from a backup that omits an organization gives no warning.
+- A controller whose clock is ahead may prune every earlier chain.
+- A file of hits loses a denial at a path such as `.acl.deny`. Whether OpenSearch accepts that path is unknown.
+- A second `recover` lists the replaced restore as `active`, and its advice omits `--org`.
+- A standby may delay a rollback if the same route names an unbuilt generation.

@@ -18,6 +18,7 @@ Wrong guesses: slow first touches of a restored machine's memory (1.1 GB/s in on
 ## Changes
 
 - `.ci/run` gives each process of the race detector at most four cores. No test's limit changed.
+- Two tests assumed a fast machine. That of the estimate's accuracy met the product's timeout for samples, and the benchmark read a ready generation's size once, while every node missed the survey.
 - `checks/known_bugs/run.py` starts fewer cases at once while few cores are idle.
 - A case that compares a latency, a rate or a peak of memory with a limit has `measures_speed`. If it fails with over 20% steal time, it is reported as inconclusive, with its output.
   For example, `tls_handshakes_sustain_overload` offers a fixed rate, which half a core cannot serve. **On such a machine these cases can pass, but cannot fail CI.** That is a weaker check, and also covers a crash during such a case. They are not repeated, and their limits are unchanged.

@@ -143,6 +143,9 @@ func (w *Workload) rollOut(ctx context.Context, name string, stages []history.St
 	return nil
 }
 
+// maxProgressAttempts limits the repeated reads of a ready generation that reports no text.
+const maxProgressAttempts = 10
+
 // buildGeneration returns the size of the snapshot once the generation is ready.
 func (w *Workload) buildGeneration(ctx context.Context, job Job) (int64, error) {
 	request := client.CreateGenerationRequest{Name: job.Generation, Scheme: []byte(job.SchemeJSON), Paused: job.ProbeGate, Full: !job.SharesIndexes}
@@ -158,6 +161,13 @@ func (w *Workload) buildGeneration(ctx context.Context, job Job) (int64, error) 
 		}
 	}
 	generation, err := w.WaitUntilReady(ctx, job.Generation, job.OnProgress)
+	// The progress counts only the nodes that have answered the controller's survey in time.
+	for attempt := 0; err == nil && generation.Progress.BytesTotal == 0 && attempt < maxProgressAttempts; attempt++ {
+		var current *client.Generation
+		if current, err = w.getGeneration(ctx, job.Generation, generation.State); err == nil {
+			generation = *current
+		}
+	}
 	return int64(generation.Progress.BytesTotal), err
 }
 
