@@ -43,6 +43,7 @@ The scripts are in `checks/known_bugs`. Ranks: 1 loses data or leaks; 2 is a wro
 | Lines without an ID, OpenSearch and HAProxy | c9acec48 | 20 | 1 to 6: overload, `--resume`, unfinalized clusters; 12 floods | 2, 2, 1, 0 | Three pairs of feeder runs had failing controls. Under overload, 3 of 4,200 imports briefly showed an older put to unchanged readers. |
 | Offered texts, recoveries and prunings | c9acec48 to a809fc30 | 24 | 1 to 3: drains, pauses, kills, returning volumes, damaged texts, erasures | 2, 1, 1, 2 | Two errors of the harness. One lead became `drained_node_keeps_removed_replica`. |
 | Later fixes of imports, backups and the finalization, with a recorded history | 54843edc, 097b036e | 12 | 101, 113: the default faults, mixed releases; four recoveries | 7, 1, 1, 0 | No violation in either history. |
+| The last fixes, with a recorded history | b2a47ce3 | 11 | 9101 to 9106: the default faults, torn writes, mixed releases, a planted bug; 336 truncated lines | 2, 0, 0, 0 | Seed 9103 repeated a document without a `group_by` value before the finalization, which only cluster version 2 fixes. The planted bug was detected. Two runs of an outdated checkout were aborted. |
 
 Every test of a fix found a regression or a gap in it.
 

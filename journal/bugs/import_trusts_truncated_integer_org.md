@@ -6,7 +6,7 @@
 
 **Cause** That of [a truncated ID](import_trusts_truncated_integer_id.md), whose first fix covered only the ID.
 
-**Fix** The names are read without the final digits of the line.
+**Fix** A numeric name counts [only before a comma or a brace](import_trusts_truncated_integer_before_nul.md).
 
 **Test** The case of this name.
 
