@@ -45,7 +45,19 @@ The scripts are in `checks/known_bugs`. Ranks: 1 loses data or leaks; 2 is a wro
 | Later fixes of imports, backups and the finalization, with a recorded history | 54843edc, 097b036e | 12 | 101, 113: the default faults, mixed releases; four recoveries | 7, 1, 1, 0 | No violation in either history. |
 | The last fixes, with a recorded history | b2a47ce3 | 11 | 9101 to 9106: the default faults, torn writes, mixed releases, a planted bug; 336 truncated lines | 2, 0, 0, 0 | Seed 9103 repeated a document without a `group_by` value before the finalization, which only cluster version 2 fixes. The planted bug was detected. Two runs of an outdated checkout were aborted. |
 
-Every test of a fix found a regression or a gap in it.
+Every test of a fix found a regression or a gap in it. The two fixes in 89910b2e have had no such test.
+
+## After the last fix
+
+The same checker ran on 89910b2e, beside the scripts of known bugs and with about 40% steal time.
+
+| Seed | Faults | Result |
+| --- | --- | --- |
+| 9201 | The default ones | No loss, leak or wrong answer. With one faulty node, two searches missed an edit that was over 5 s old. |
+| 9202 | The default ones | No violation |
+| 9203 | Upgrades, downgrades, cuts, pauses, a finalization | Two pages of the feed [omitted an awaited version](bugs/feed_omits_awaited_version.md) while every process still ran 5489277e. No violation afterward. |
+| 9204 | Torn writes | No violation |
+| 9205 | A planted bug that forgets tombstones | Detected by 23 rules |
 
 ## Replaced tests
 
