@@ -63,6 +63,8 @@ The scripts of known bugs ran ten at a time on five such cores, and each was sto
 | `organization_restores_starve_backups`, `long_query_memory_grows_with_partitions`, `huge_token_passages_exceed_node_memory` | They measure time or memory, or need an answer within the router's timeout. | The limits stay. They run at the end, on a quiet machine. |
 | `recover_opens_memberships_that_missed_restore` | The product: [a write preceded the first record of a recovered partition](bugs/write_precedes_first_record_of_recovered_partition.md). | The script is unchanged. |
 | `token_checks_take_hedge_tokens_on_slow_links` | Its first requests, 7 s before the pause, took 1.33 of their 1.4 s: the links had just become slow, so the timeout did not include their round trips yet. | Each router first measures them. The slowest request takes 1.2 s of 2. The binary from before the fix still fails, in 2 of 2 runs. |
+| `refused_request_undoes_correction`, `grant_passes_refused_update_of_equal_version` | They missed their overload in over half of the runs, with 90f05a63 too: the imports repeated one version, which is cheap. | The versions rise. Four runs of four reached it. |
+| `full_disk_at_directory_sync_panics` | `strace` ignored SIGTERM for 13 minutes, while a traced child of `vfork` was stopped. | The script kills it. 5489277e still fails. |
 | `long_query_memory` | One sample is 66 to 115 MB, depending on the garbage collector, against a limit of 100. | It takes the median of five: 86 to 98 MB in ten runs. 5489277e fails with 120 MB. |
 
 The runner also starts half of its concurrent cases only while cores are idle. It still never repeats a fixed case that has failed.
