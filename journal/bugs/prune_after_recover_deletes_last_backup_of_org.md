@@ -7,8 +7,9 @@
 **Cause** Only the schedule had a check, and it read the cluster map, which does not say what the latest backup has.
 
 **Fix** Every pruning keeps a backup for each of the `omitted_orgs` of the latest manifest. The target of a running restore that an operator has started is exempt: it may never be activated, and would stop all pruning.
+So is the target of an ended one that no recovery has closed. The first version lacked that, and `TestDrillS3BaseBesideIncrementsErasureAndRestore` failed: a canceled restore kept an expired chain.
 
 **Test** Both cases, and `TestPruningKeepsTheLastBackupOfEachOmittedOrg`.
 
-**Cost** After any restore of an organization, one older chain and its successors can stay until the next backup. `backup prune` does not say why it has kept them.
+**Cost** After a recovery has closed an organization, one older chain and its successors can stay until the next backup. `backup prune` does not say why it has kept them.
 If the operator cancels the recovered scope and starts an ordinary restore of it, its last backup expires as usual.
