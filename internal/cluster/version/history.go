@@ -4,6 +4,10 @@ package version
 // scores differ from version 1 compares it with GetVersion.
 const Version2 Version = 2
 
+// Version3 is the version that this release adds. Code whose records, messages or scores differ from the previous
+// release's compares it with GetVersion.
+const Version3 Version = 3
+
 // Current is what this binary supports. docs/development/versions.md says when and how to add a version.
 var Current = &Support{
 	Min: 1,
@@ -12,6 +16,8 @@ var Current = &Support{
 		// counts as version 1, and can hold log records of the formats 0 to 3.
 		{RecordFormat: 4},
 		// 2: docs/development/versions.md lists its changes.
+		{RecordFormat: 5},
+		// 3: docs/development/versions.md lists its changes.
 		{RecordFormat: 5},
 	},
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
-const previousReleaseCommit = "5489277e"
+const previousReleaseCommit = "dabfccc8"
 
 // buildAndDropGeneration runs one full build.
 func (f *fixture) buildAndDropGeneration(name string) error {
