@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	clusterversion "github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 const requestIDBytes = 16
@@ -35,7 +37,7 @@ func callCommand[Request, Reply any](ctx context.Context, s *server, x *exchange
 	if err != nil {
 		return nil, err
 	}
-	*identity = &pb.CommandIdentity{RequestId: computeRequestID(x), Sequence: sequence}
+	*identity = &pb.CommandIdentity{RequestId: computeRequestID(x, clusterversion.GetVersion(s.routing.GetMap().Configuration)), Sequence: sequence}
 	var attemptCount atomic.Int64
 	reply, err := callControl(ctx, s, func(client pb.ControlClient, ctx context.Context, request *Request, _ ...grpc.CallOption) (*Reply, error) {
 		attemptCount.Add(1)
@@ -64,9 +66,9 @@ func callConditionalCommand[Request, Reply any](ctx context.Context, s *server, 
 	return callCommand(ctx, s, x, method, request, identity)
 }
 
-// computeRequestID covers the request's content, so that a client's reused ID cannot suppress another request.
-// It omits the name of a node, because a drain that was started by address is polled by ID.
-func computeRequestID(x *exchange) []byte {
+// computeRequestID covers the request's content and the client's sequence, so that a reused ID cannot suppress another request.
+// The polls of a drain share an identity, although they advance the sequence, and name by ID a node that was first named by address.
+func computeRequestID(x *exchange, version clusterversion.Version) []byte {
 	name := x.name
 	switch x.endpoint.pattern {
 	case drainPattern:
@@ -74,7 +76,11 @@ func computeRequestID(x *exchange) []byte {
 	case restorePattern:
 		name = x.id
 	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %s %s %q %q %s", x.getRequestID(), x.endpoint.method, x.endpoint.pattern, name, x.query.Encode(), x.body))
+	content := fmt.Appendf(nil, "%q %s %s %q %q %s", x.getRequestID(), x.endpoint.method, x.endpoint.pattern, name, x.query.Encode(), x.body)
+	if isPoll := x.endpoint.pattern == drainPattern && x.endpoint.method == http.MethodPost; !isPoll && version >= clusterversion.Version3 {
+		content = append([]byte(x.request.Header.Get(api.SequenceHeader)), content...)
+	}
+	digest := sha256.Sum256(content)
 	return digest[:requestIDBytes]
 }
 

@@ -237,3 +237,21 @@ func TestDropConflictsOnlyWithSwitchesOfItsGeneration(t *testing.T) {
 		require.Equal(t, id != 4, conflictsWithRemoval(drop, later), drop.GenerationName)
 	}
 }
+
+func TestDrainPollAfterKnownCancellationIsRefused(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		_, err := f.current.Load().updateMap(t.Context(), func(next *pb.ClusterMap) error {
+			next.ReplacedNodes = []*pb.NodeInfo{{Id: 9, Address: spareAddress}}
+			return nil
+		})
+		require.NoError(t, err)
+		require.NoError(t, f.sendAttempt("drain", f.issueCommand("drain")))
+		poll := f.issueCommand("drain")
+		require.NoError(t, f.sendAttempt("drain", poll))
+		require.NoError(t, f.sendAttempt("cancel", f.issueCommand("cancel")))
+		canceledState := f.formatCommandedState()
+		require.NoError(t, f.sendAttempt("drain", poll))
+		f.expectCode(apierror.EpochConflict)(nil, f.sendAttempt("drain", f.issueCommand("drain")))
+		require.Equal(t, canceledState, f.formatCommandedState())
+	})
+}

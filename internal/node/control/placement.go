@@ -125,8 +125,22 @@ func (s *Service) DrainNode(ctx context.Context, request *pb.DrainNodeRequest) (
 		if err != nil {
 			return nil, err
 		}
-		return describeDrain(updated, record.NodeId), nil
+		status := describeDrain(updated, record.NodeId)
+		if !request.Cancel && !status.Node.IsDraining && !status.IsRetired {
+			return status, checkCancellationIsNew(updated, record, request.Identity)
+		}
+		return status, nil
 	})
+}
+
+// checkCancellationIsNew refuses a request for the canceled drain of record whose sequence follows the cancellation. That is no
+// poll, but a new request with a reused ID.
+func checkCancellationIsNew(m *pb.ClusterMap, record *pb.CommandRecord, identity *pb.CommandIdentity) error {
+	later, err := listLaterCommands(m, identity)
+	if err != nil || checkConflicts(record, later, hasSameTarget) != nil {
+		return nil
+	}
+	return apierror.New(apierror.EpochConflict, "the drain with this request's ID was canceled; send a new ID to drain the node again")
 }
 
 func describeDrain(m *pb.ClusterMap, nodeID uint64) *pb.DrainStatus {

@@ -96,3 +96,39 @@ func TestLateCommandsUndoNothing(t *testing.T) {
 	require.Greater(t, ids[1], ids[0])
 	require.Equal(t, ids[1], ids[2])
 }
+
+// A tracing system can give all requests of one job the same ID.
+func TestReusedRequestIDSuppressesNoCommand(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 1, PartitionCount: 1})
+	f.buildNewGeneration()
+	url, path := f.GetRouterURLs()[0], "/v1/generations/"+newGeneration
+	sendCommand := func(expectedStatus int, path, body string) rawCommand {
+		sequence := f.requireStatus(http.StatusOK, rawCommand{method: http.MethodGet, url: url + "/v1/route"})
+		command := rawCommand{method: http.MethodPost, url: url + path, body: body, sequence: sequence, requestID: "deploy-17"}
+		f.requireStatus(expectedStatus, command)
+		return command
+	}
+	requireActive := func(expected string) {
+		t.Helper()
+		route, err := f.api.GetRoute(f.ctx)
+		require.NoError(t, errors.Join(err, checkRoute(route, expected)))
+	}
+	rollbackBody := `{"from": "` + newGeneration + `"}`
+	refused := sendCommand(http.StatusConflict, "/v1/rollback", rollbackBody)
+	for range 2 {
+		sendCommand(http.StatusOK, path+"/pause", "")
+		require.True(t, f.getNewGeneration().Paused)
+		sendCommand(http.StatusOK, path+"/resume", "")
+		require.False(t, f.getNewGeneration().Paused)
+	}
+	f.waitUntilNewGenerationIsReady()
+	for range 2 {
+		cutover := sendCommand(http.StatusOK, path+"/cutover", "")
+		f.requireStatus(http.StatusConflict, refused)
+		requireActive(newGeneration)
+		sendCommand(http.StatusOK, "/v1/rollback", rollbackBody)
+		// An attempt with the same ID and the same sequence still takes effect only once.
+		f.requireStatus(http.StatusOK, cutover)
+		requireActive(oldGeneration)
+	}
+}
