@@ -886,79 +886,6 @@ func (x *Facet) GetCounts() []uint64 {
 	return nil
 }
 
-// The state of a node, by which routers choose replicas.
-type NodeReport struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The recent mean number of partitions that are being searched, without those that wait for a read barrier.
-	Load float32 `protobuf:"fixed32,1,opt,name=load,proto3" json:"load,omitempty"`
-	// Whether searches have recently read their indexes from the disk.
-	IsPaging bool `protobuf:"varint,2,opt,name=is_paging,json=isPaging,proto3" json:"is_paging,omitempty"`
-	// Of the call that this report answers.
-	Timings *CallTimings `protobuf:"bytes,3,opt,name=timings,proto3" json:"timings,omitempty"`
-	// The node has not caught up since its start, so routers use it only as a last resort.
-	IsRecovering  bool `protobuf:"varint,4,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NodeReport) Reset() {
-	*x = NodeReport{}
-	mi := &file_query_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NodeReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NodeReport) ProtoMessage() {}
-
-func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
-func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *NodeReport) GetLoad() float32 {
-	if x != nil {
-		return x.Load
-	}
-	return 0
-}
-
-func (x *NodeReport) GetIsPaging() bool {
-	if x != nil {
-		return x.IsPaging
-	}
-	return false
-}
-
-func (x *NodeReport) GetTimings() *CallTimings {
-	if x != nil {
-		return x.Timings
-	}
-	return nil
-}
-
-func (x *NodeReport) GetIsRecovering() bool {
-	if x != nil {
-		return x.IsRecovering
-	}
-	return false
-}
-
 type SearchResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Range          *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -1006,7 +933,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +945,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +958,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{9}
+	return file_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SearchResponse) GetRange() *KeyRange {
@@ -1201,7 +1128,7 @@ type PartitionRead struct {
 
 func (x *PartitionRead) Reset() {
 	*x = PartitionRead{}
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1140,7 @@ func (x *PartitionRead) String() string {
 func (*PartitionRead) ProtoMessage() {}
 
 func (x *PartitionRead) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1153,7 @@ func (x *PartitionRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRead.ProtoReflect.Descriptor instead.
 func (*PartitionRead) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{10}
+	return file_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartitionRead) GetPartitionId() uint32 {
@@ -1268,7 +1195,7 @@ type StatisticsRequest struct {
 
 func (x *StatisticsRequest) Reset() {
 	*x = StatisticsRequest{}
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1207,7 @@ func (x *StatisticsRequest) String() string {
 func (*StatisticsRequest) ProtoMessage() {}
 
 func (x *StatisticsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1220,7 @@ func (x *StatisticsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticsRequest.ProtoReflect.Descriptor instead.
 func (*StatisticsRequest) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{11}
+	return file_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatisticsRequest) GetPartitions() []*PartitionRead {
@@ -1367,7 +1294,7 @@ type PartitionStatistics struct {
 
 func (x *PartitionStatistics) Reset() {
 	*x = PartitionStatistics{}
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1306,7 @@ func (x *PartitionStatistics) String() string {
 func (*PartitionStatistics) ProtoMessage() {}
 
 func (x *PartitionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1319,7 @@ func (x *PartitionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatistics.ProtoReflect.Descriptor instead.
 func (*PartitionStatistics) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{12}
+	return file_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PartitionStatistics) GetRange() *KeyRange {
@@ -1489,7 +1416,7 @@ type StatisticsResponse struct {
 
 func (x *StatisticsResponse) Reset() {
 	*x = StatisticsResponse{}
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1428,7 @@ func (x *StatisticsResponse) String() string {
 func (*StatisticsResponse) ProtoMessage() {}
 
 func (x *StatisticsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1441,7 @@ func (x *StatisticsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticsResponse.ProtoReflect.Descriptor instead.
 func (*StatisticsResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{13}
+	return file_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StatisticsResponse) GetAnswers() []*PartitionStatistics {
@@ -1550,7 +1477,7 @@ type ScoreRequest struct {
 
 func (x *ScoreRequest) Reset() {
 	*x = ScoreRequest{}
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1489,7 @@ func (x *ScoreRequest) String() string {
 func (*ScoreRequest) ProtoMessage() {}
 
 func (x *ScoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1502,7 @@ func (x *ScoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScoreRequest.ProtoReflect.Descriptor instead.
 func (*ScoreRequest) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{14}
+	return file_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScoreRequest) GetPartitions() []*PartitionRead {
@@ -1637,7 +1564,7 @@ type ScoreResponse struct {
 
 func (x *ScoreResponse) Reset() {
 	*x = ScoreResponse{}
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1576,7 @@ func (x *ScoreResponse) String() string {
 func (*ScoreResponse) ProtoMessage() {}
 
 func (x *ScoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1589,7 @@ func (x *ScoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScoreResponse.ProtoReflect.Descriptor instead.
 func (*ScoreResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{15}
+	return file_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScoreResponse) GetAnswers() []*SearchResponse {
@@ -1691,7 +1618,7 @@ type TextRead struct {
 
 func (x *TextRead) Reset() {
 	*x = TextRead{}
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1630,7 @@ func (x *TextRead) String() string {
 func (*TextRead) ProtoMessage() {}
 
 func (x *TextRead) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1643,7 @@ func (x *TextRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextRead.ProtoReflect.Descriptor instead.
 func (*TextRead) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{16}
+	return file_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TextRead) GetPartitionId() uint32 {
@@ -1752,7 +1679,7 @@ type FetchTextsRequest struct {
 
 func (x *FetchTextsRequest) Reset() {
 	*x = FetchTextsRequest{}
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1691,7 @@ func (x *FetchTextsRequest) String() string {
 func (*FetchTextsRequest) ProtoMessage() {}
 
 func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1704,7 @@ func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchTextsRequest.ProtoReflect.Descriptor instead.
 func (*FetchTextsRequest) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{17}
+	return file_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FetchTextsRequest) GetPartitions() []*TextRead {
@@ -1812,7 +1739,7 @@ type PartitionTexts struct {
 
 func (x *PartitionTexts) Reset() {
 	*x = PartitionTexts{}
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1751,7 @@ func (x *PartitionTexts) String() string {
 func (*PartitionTexts) ProtoMessage() {}
 
 func (x *PartitionTexts) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1764,7 @@ func (x *PartitionTexts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionTexts.ProtoReflect.Descriptor instead.
 func (*PartitionTexts) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{18}
+	return file_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartitionTexts) GetTexts() []*HitText {
@@ -1864,7 +1791,7 @@ type FetchTextsResponse struct {
 
 func (x *FetchTextsResponse) Reset() {
 	*x = FetchTextsResponse{}
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1803,7 @@ func (x *FetchTextsResponse) String() string {
 func (*FetchTextsResponse) ProtoMessage() {}
 
 func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1816,7 @@ func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchTextsResponse.ProtoReflect.Descriptor instead.
 func (*FetchTextsResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{19}
+	return file_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchTextsResponse) GetAnswers() []*PartitionTexts {
@@ -2005,13 +1932,7 @@ const file_query_proto_rawDesc = "" +
 	"\x05group\x18s \x01(\x06R\x05group\"7\n" +
 	"\x05Facet\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x9d\x01\n" +
-	"\n" +
-	"NodeReport\x12\x12\n" +
-	"\x04load\x18\x01 \x01(\x02R\x04load\x12\x1b\n" +
-	"\tis_paging\x18\x02 \x01(\bR\bisPaging\x123\n" +
-	"\atimings\x18\x03 \x01(\v2\x19.genswitch.v1.CallTimingsR\atimings\x12#\n" +
-	"\ris_recovering\x18\x04 \x01(\bR\fisRecoveringJ\x04\b\x05\x10\x06\"\xd1\a\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xd1\a\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -2134,7 +2055,7 @@ func file_query_proto_rawDescGZIP() []byte {
 	return file_query_proto_rawDescData
 }
 
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_query_proto_goTypes = []any{
 	(*Statistics)(nil),          // 0: genswitch.v1.Statistics
 	(*SearchAfter)(nil),         // 1: genswitch.v1.SearchAfter
@@ -2144,82 +2065,80 @@ var file_query_proto_goTypes = []any{
 	(*HitText)(nil),             // 5: genswitch.v1.HitText
 	(*Hit)(nil),                 // 6: genswitch.v1.Hit
 	(*Facet)(nil),               // 7: genswitch.v1.Facet
-	(*NodeReport)(nil),          // 8: genswitch.v1.NodeReport
-	(*SearchResponse)(nil),      // 9: genswitch.v1.SearchResponse
-	(*PartitionRead)(nil),       // 10: genswitch.v1.PartitionRead
-	(*StatisticsRequest)(nil),   // 11: genswitch.v1.StatisticsRequest
-	(*PartitionStatistics)(nil), // 12: genswitch.v1.PartitionStatistics
-	(*StatisticsResponse)(nil),  // 13: genswitch.v1.StatisticsResponse
-	(*ScoreRequest)(nil),        // 14: genswitch.v1.ScoreRequest
-	(*ScoreResponse)(nil),       // 15: genswitch.v1.ScoreResponse
-	(*TextRead)(nil),            // 16: genswitch.v1.TextRead
-	(*FetchTextsRequest)(nil),   // 17: genswitch.v1.FetchTextsRequest
-	(*PartitionTexts)(nil),      // 18: genswitch.v1.PartitionTexts
-	(*FetchTextsResponse)(nil),  // 19: genswitch.v1.FetchTextsResponse
-	(*Expansion)(nil),           // 20: genswitch.v1.Expansion
-	(*RangeFacet)(nil),          // 21: genswitch.v1.RangeFacet
-	(*Passage)(nil),             // 22: genswitch.v1.Passage
-	(*CallTimings)(nil),         // 23: genswitch.v1.CallTimings
-	(*KeyRange)(nil),            // 24: genswitch.v1.KeyRange
-	(*RangeCounts)(nil),         // 25: genswitch.v1.RangeCounts
-	(*GroupSample)(nil),         // 26: genswitch.v1.GroupSample
-	(*CandidateRequest)(nil),    // 27: genswitch.v1.CandidateRequest
-	(*Principals)(nil),          // 28: genswitch.v1.Principals
-	(*Correction)(nil),          // 29: genswitch.v1.Correction
+	(*SearchResponse)(nil),      // 8: genswitch.v1.SearchResponse
+	(*PartitionRead)(nil),       // 9: genswitch.v1.PartitionRead
+	(*StatisticsRequest)(nil),   // 10: genswitch.v1.StatisticsRequest
+	(*PartitionStatistics)(nil), // 11: genswitch.v1.PartitionStatistics
+	(*StatisticsResponse)(nil),  // 12: genswitch.v1.StatisticsResponse
+	(*ScoreRequest)(nil),        // 13: genswitch.v1.ScoreRequest
+	(*ScoreResponse)(nil),       // 14: genswitch.v1.ScoreResponse
+	(*TextRead)(nil),            // 15: genswitch.v1.TextRead
+	(*FetchTextsRequest)(nil),   // 16: genswitch.v1.FetchTextsRequest
+	(*PartitionTexts)(nil),      // 17: genswitch.v1.PartitionTexts
+	(*FetchTextsResponse)(nil),  // 18: genswitch.v1.FetchTextsResponse
+	(*Expansion)(nil),           // 19: genswitch.v1.Expansion
+	(*RangeFacet)(nil),          // 20: genswitch.v1.RangeFacet
+	(*Passage)(nil),             // 21: genswitch.v1.Passage
+	(*KeyRange)(nil),            // 22: genswitch.v1.KeyRange
+	(*NodeReport)(nil),          // 23: genswitch.v1.NodeReport
+	(*RangeCounts)(nil),         // 24: genswitch.v1.RangeCounts
+	(*GroupSample)(nil),         // 25: genswitch.v1.GroupSample
+	(*CandidateRequest)(nil),    // 26: genswitch.v1.CandidateRequest
+	(*Principals)(nil),          // 27: genswitch.v1.Principals
+	(*Correction)(nil),          // 28: genswitch.v1.Correction
 }
 var file_query_proto_depIdxs = []int32{
-	20, // 0: genswitch.v1.Statistics.expansion:type_name -> genswitch.v1.Expansion
-	20, // 1: genswitch.v1.SearchRequest.expansion:type_name -> genswitch.v1.Expansion
+	19, // 0: genswitch.v1.Statistics.expansion:type_name -> genswitch.v1.Expansion
+	19, // 1: genswitch.v1.SearchRequest.expansion:type_name -> genswitch.v1.Expansion
 	0,  // 2: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
 	1,  // 3: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
 	2,  // 4: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
-	21, // 5: genswitch.v1.SearchRequest.range_facets:type_name -> genswitch.v1.RangeFacet
-	22, // 6: genswitch.v1.HitText.passages:type_name -> genswitch.v1.Passage
+	20, // 5: genswitch.v1.SearchRequest.range_facets:type_name -> genswitch.v1.RangeFacet
+	21, // 6: genswitch.v1.HitText.passages:type_name -> genswitch.v1.Passage
 	4,  // 7: genswitch.v1.Hit.reference:type_name -> genswitch.v1.TextReference
 	5,  // 8: genswitch.v1.Hit.text:type_name -> genswitch.v1.HitText
-	23, // 9: genswitch.v1.NodeReport.timings:type_name -> genswitch.v1.CallTimings
-	24, // 10: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
-	6,  // 11: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
-	0,  // 12: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
-	8,  // 13: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
-	7,  // 14: genswitch.v1.SearchResponse.facets:type_name -> genswitch.v1.Facet
-	25, // 15: genswitch.v1.SearchResponse.range_counts:type_name -> genswitch.v1.RangeCounts
-	26, // 16: genswitch.v1.SearchResponse.group_sample:type_name -> genswitch.v1.GroupSample
-	10, // 17: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 18: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
-	27, // 19: genswitch.v1.StatisticsRequest.candidates:type_name -> genswitch.v1.CandidateRequest
-	28, // 20: genswitch.v1.StatisticsRequest.principals:type_name -> genswitch.v1.Principals
-	24, // 21: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
-	0,  // 22: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
-	28, // 23: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
-	29, // 24: genswitch.v1.PartitionStatistics.corrections:type_name -> genswitch.v1.Correction
-	12, // 25: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
-	8,  // 26: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
-	10, // 27: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 28: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
-	28, // 29: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
-	9,  // 30: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
-	8,  // 31: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
-	4,  // 32: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
-	16, // 33: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
-	3,  // 34: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
-	5,  // 35: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
-	28, // 36: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
-	18, // 37: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
-	8,  // 38: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
-	3,  // 39: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
-	11, // 40: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
-	14, // 41: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
-	17, // 42: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
-	9,  // 43: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
-	13, // 44: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
-	15, // 45: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
-	19, // 46: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	43, // [43:47] is the sub-list for method output_type
-	39, // [39:43] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	22, // 9: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
+	6,  // 10: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
+	0,  // 11: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
+	23, // 12: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
+	7,  // 13: genswitch.v1.SearchResponse.facets:type_name -> genswitch.v1.Facet
+	24, // 14: genswitch.v1.SearchResponse.range_counts:type_name -> genswitch.v1.RangeCounts
+	25, // 15: genswitch.v1.SearchResponse.group_sample:type_name -> genswitch.v1.GroupSample
+	9,  // 16: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 17: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
+	26, // 18: genswitch.v1.StatisticsRequest.candidates:type_name -> genswitch.v1.CandidateRequest
+	27, // 19: genswitch.v1.StatisticsRequest.principals:type_name -> genswitch.v1.Principals
+	22, // 20: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
+	0,  // 21: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
+	27, // 22: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
+	28, // 23: genswitch.v1.PartitionStatistics.corrections:type_name -> genswitch.v1.Correction
+	11, // 24: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
+	23, // 25: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
+	9,  // 26: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 27: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
+	27, // 28: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
+	8,  // 29: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
+	23, // 30: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
+	4,  // 31: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
+	15, // 32: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
+	3,  // 33: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
+	5,  // 34: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
+	27, // 35: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
+	17, // 36: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
+	23, // 37: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
+	3,  // 38: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
+	10, // 39: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
+	13, // 40: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
+	16, // 41: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
+	8,  // 42: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
+	12, // 43: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
+	14, // 44: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
+	18, // 45: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	42, // [42:46] is the sub-list for method output_type
+	38, // [38:42] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -2232,15 +2151,15 @@ func file_query_proto_init() {
 	file_listing_proto_init()
 	file_record_proto_init()
 	file_timings_proto_init()
-	file_query_proto_msgTypes[9].OneofWrappers = []any{}
-	file_query_proto_msgTypes[14].OneofWrappers = []any{}
+	file_query_proto_msgTypes[8].OneofWrappers = []any{}
+	file_query_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,97 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// The state of a node, by which routers choose replicas.
+type NodeReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The recent mean number of searches that hold a slot or wait for one.
+	Load float32 `protobuf:"fixed32,1,opt,name=load,proto3" json:"load,omitempty"`
+	// Whether searches have recently read their indexes from the disk.
+	IsPaging bool `protobuf:"varint,2,opt,name=is_paging,json=isPaging,proto3" json:"is_paging,omitempty"`
+	// Of the call that this report answers.
+	Timings *CallTimings `protobuf:"bytes,3,opt,name=timings,proto3" json:"timings,omitempty"`
+	// The node has not caught up since its start, so routers use it only as a last resort.
+	IsRecovering bool `protobuf:"varint,4,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	// It and org_load are 0 in the report of a release before cluster version 3.
+	CoreCount uint32 `protobuf:"varint,6,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	// The recent mean number of slots that the organization of the call holds.
+	OrgLoad       float32 `protobuf:"fixed32,7,opt,name=org_load,json=orgLoad,proto3" json:"org_load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeReport) Reset() {
+	*x = NodeReport{}
+	mi := &file_timings_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeReport) ProtoMessage() {}
+
+func (x *NodeReport) ProtoReflect() protoreflect.Message {
+	mi := &file_timings_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
+func (*NodeReport) Descriptor() ([]byte, []int) {
+	return file_timings_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *NodeReport) GetLoad() float32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *NodeReport) GetIsPaging() bool {
+	if x != nil {
+		return x.IsPaging
+	}
+	return false
+}
+
+func (x *NodeReport) GetTimings() *CallTimings {
+	if x != nil {
+		return x.Timings
+	}
+	return nil
+}
+
+func (x *NodeReport) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
+	}
+	return false
+}
+
+func (x *NodeReport) GetCoreCount() uint32 {
+	if x != nil {
+		return x.CoreCount
+	}
+	return 0
+}
+
+func (x *NodeReport) GetOrgLoad() float32 {
+	if x != nil {
+		return x.OrgLoad
+	}
+	return 0
+}
+
 // Where a node spent the time of one call of a search. Durations are in nanoseconds.
 type CallTimings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -35,7 +126,7 @@ type CallTimings struct {
 
 func (x *CallTimings) Reset() {
 	*x = CallTimings{}
-	mi := &file_timings_proto_msgTypes[0]
+	mi := &file_timings_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +138,7 @@ func (x *CallTimings) String() string {
 func (*CallTimings) ProtoMessage() {}
 
 func (x *CallTimings) ProtoReflect() protoreflect.Message {
-	mi := &file_timings_proto_msgTypes[0]
+	mi := &file_timings_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +151,7 @@ func (x *CallTimings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallTimings.ProtoReflect.Descriptor instead.
 func (*CallTimings) Descriptor() ([]byte, []int) {
-	return file_timings_proto_rawDescGZIP(), []int{0}
+	return file_timings_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *CallTimings) GetStartTime() int64 {
@@ -100,7 +191,7 @@ type PartitionTimings struct {
 
 func (x *PartitionTimings) Reset() {
 	*x = PartitionTimings{}
-	mi := &file_timings_proto_msgTypes[1]
+	mi := &file_timings_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -112,7 +203,7 @@ func (x *PartitionTimings) String() string {
 func (*PartitionTimings) ProtoMessage() {}
 
 func (x *PartitionTimings) ProtoReflect() protoreflect.Message {
-	mi := &file_timings_proto_msgTypes[1]
+	mi := &file_timings_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -125,7 +216,7 @@ func (x *PartitionTimings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionTimings.ProtoReflect.Descriptor instead.
 func (*PartitionTimings) Descriptor() ([]byte, []int) {
-	return file_timings_proto_rawDescGZIP(), []int{1}
+	return file_timings_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PartitionTimings) GetVoterNodeId() uint64 {
@@ -174,7 +265,16 @@ var File_timings_proto protoreflect.FileDescriptor
 
 const file_timings_proto_rawDesc = "" +
 	"\n" +
-	"\rtimings.proto\x12\fgenswitch.v1\"\x88\x01\n" +
+	"\rtimings.proto\x12\fgenswitch.v1\"\xd7\x01\n" +
+	"\n" +
+	"NodeReport\x12\x12\n" +
+	"\x04load\x18\x01 \x01(\x02R\x04load\x12\x1b\n" +
+	"\tis_paging\x18\x02 \x01(\bR\bisPaging\x123\n" +
+	"\atimings\x18\x03 \x01(\v2\x19.genswitch.v1.CallTimingsR\atimings\x12#\n" +
+	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\x12\x1d\n" +
+	"\n" +
+	"core_count\x18\x06 \x01(\rR\tcoreCount\x12\x19\n" +
+	"\borg_load\x18\a \x01(\x02R\aorgLoadJ\x04\b\x05\x10\x06\"\x88\x01\n" +
 	"\vCallTimings\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\x10R\tstartTime\x12\x1a\n" +
@@ -202,18 +302,20 @@ func file_timings_proto_rawDescGZIP() []byte {
 	return file_timings_proto_rawDescData
 }
 
-var file_timings_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_timings_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_timings_proto_goTypes = []any{
-	(*CallTimings)(nil),      // 0: genswitch.v1.CallTimings
-	(*PartitionTimings)(nil), // 1: genswitch.v1.PartitionTimings
+	(*NodeReport)(nil),       // 0: genswitch.v1.NodeReport
+	(*CallTimings)(nil),      // 1: genswitch.v1.CallTimings
+	(*PartitionTimings)(nil), // 2: genswitch.v1.PartitionTimings
 }
 var file_timings_proto_depIdxs = []int32{
-	1, // 0: genswitch.v1.CallTimings.partitions:type_name -> genswitch.v1.PartitionTimings
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: genswitch.v1.NodeReport.timings:type_name -> genswitch.v1.CallTimings
+	2, // 1: genswitch.v1.CallTimings.partitions:type_name -> genswitch.v1.PartitionTimings
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_timings_proto_init() }
@@ -227,7 +329,7 @@ func file_timings_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timings_proto_rawDesc), len(file_timings_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

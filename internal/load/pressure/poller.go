@@ -31,6 +31,9 @@ func (w *yieldingWriter) Write(data []byte) (int, error) {
 	return w.output.Write(data)
 }
 
+// WaitForPoll returns once the Go scheduler has polled the network, so after a processor has run out of other work, or after 10 ms.
+func WaitForPoll() { _ = pollPipe.waitForPoll() } // Without a pipe, it returns at once.
+
 var pollPipe selfPipe
 
 // selfPipe resumes one goroutine with each poll of the network. runtime.Gosched and timers would resume it before the poll.

@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/balance"
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
@@ -37,6 +39,7 @@ type scheduler struct {
 	runningCount, longCount int
 	// virtualTime is the greatest usedTime with which an organization got a slot. A new one starts there, so idleness earns no credit.
 	virtualTime time.Duration
+	meter       balance.LoadMeter
 }
 
 type orgShare struct {
@@ -63,6 +66,15 @@ type ticket struct {
 
 func newScheduler(coreCount int, isPaging func() bool) *scheduler {
 	return &scheduler{coreCount: coreCount, isPaging: isPaging, orgs: map[string]*orgShare{}}
+}
+
+// buildReport returns the node's load, for a reply to org.
+func (s *scheduler) buildReport(org string) *pb.NodeReport {
+	now := time.Now()
+	s.mutex.Lock()
+	load, orgLoad := s.meter.GetLoad(now), s.meter.GetOrgLoad(org, now)
+	s.mutex.Unlock()
+	return &pb.NodeReport{Load: float32(load), OrgLoad: float32(orgLoad), CoreCount: uint32(s.coreCount), IsPaging: s.isPaging()}
 }
 
 // acquireSlot returns a running ticket, or fails with Overloaded within maxSlotWait.
@@ -107,7 +119,9 @@ func (s *scheduler) newTicketLocked(name string) *ticket {
 		s.orgs[name] = org
 	}
 	org.ticketCount++
-	return &ticket{scheduler: s, org: org, creationTime: time.Now()}
+	t := &ticket{scheduler: s, org: org, creationTime: time.Now()}
+	s.meter.CountSearches(1, t.creationTime)
+	return t
 }
 
 // requestSlotLocked queues t. If it returns false, t.granted receives later.
@@ -179,6 +193,7 @@ func (s *scheduler) endSliceLocked(t *ticket) {
 	s.countRunningLocked(t, -1)
 	elapsed, wasLong := time.Since(t.sliceStart), t.isLong()
 	t.isRunning, t.usedTime, t.org.usedTime = false, t.usedTime+elapsed, t.org.usedTime+elapsed
+	s.meter.RecordRunTime(t.org.name, elapsed, t.sliceStart.Add(elapsed))
 	if t.isLong() && !wasLong {
 		t.org.longTicketCount++
 	}
@@ -235,6 +250,7 @@ func (t *ticket) release() {
 	if t.isStarted {
 		t.org.startedCount--
 	}
+	s.meter.CountSearches(-1, time.Now())
 	if t.org.ticketCount--; t.org.ticketCount == 0 {
 		delete(s.orgs, t.org.name)
 	}
