@@ -9,7 +9,7 @@
 **Fix.** A task stops at its byte limit, and the remainder becomes further tasks of its round. A unit of a scan leaves its excess to a later pass. A
 failed task is halved and repeated in new workers, with a growing delay.
 
-**Test.** `generation.TestTaskAndUnitStayWithinTheirLimitsWhenTextsGrow`, `generation.TestInputOfFailedWorkerNeverRunsInTheNode`.
+**Test.** `generation.TestTaskStaysWithinItsLimitWhenTextsGrow`, `build.TestUnitStaysWithinItsLimitWhenTextsGrow`, `generation.TestInputOfFailedWorkerNeverRunsInTheNode`.
 
 **Cost.** A document that always kills its worker keeps its organization stale, and its puts refused, until it is deleted or the generation is
 dropped. The log names it. Small rounds still run in the node.

@@ -66,14 +66,14 @@ func serveGeneration[Response any](s *Service, partition uint32, id uint64, uuid
 // ClaimUnit implements pb.SegmentsServer.
 func (s *Service) ClaimUnit(_ context.Context, request *pb.ClaimUnitRequest) (*pb.ClaimUnitResponse, error) {
 	return serveGeneration(s, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Index) (*pb.ClaimUnitResponse, error) {
-		return g.ClaimUnit(request), nil
+		return g.GetScan().ClaimUnit(request), nil
 	})
 }
 
 // ListUnits implements pb.SegmentsServer.
 func (s *Service) ListUnits(_ context.Context, request *pb.ListUnitsRequest) (*pb.ListUnitsResponse, error) {
 	return serveGeneration(s, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Index) (*pb.ListUnitsResponse, error) {
-		return g.ListUnits(), nil
+		return g.GetScan().ListUnits(), nil
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/sharing"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/build"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
@@ -58,7 +59,7 @@ func (x *Indexer) EstimateBuild(ctx context.Context, request *pb.EstimateBuildRe
 	if err != nil || len(indexes) == 0 {
 		return &pb.NodeEstimate{}, err
 	}
-	totalCost, sampledBytes := getTotalCost(total), float64(maxDiskOnlySampledBytes)
+	totalCost, sampledBytes := build.GetTotalCost(total), float64(maxDiskOnlySampledBytes)
 	var load coreLoad
 	if request.IsDiskOnly {
 		var cancel context.CancelFunc
@@ -71,7 +72,7 @@ func (x *Indexer) EstimateBuild(ctx context.Context, request *pb.EstimateBuildRe
 	var diskBytes, secondsPerWorker float64
 	for _, index := range indexes {
 		var samples []sample
-		cost := float64(getTotalCost(index.size))
+		cost := float64(build.GetTotalCost(index.size))
 		queueErr := x.scheduler.runJob(ctx, job{class: overdueClass, run: func() {
 			samples, err = x.buildSamples(ctx, index, min(cost, sampledBytes*cost/float64(totalCost)), sampledBytes/minSampleCount)
 		}})
@@ -130,7 +131,7 @@ func extrapolateSeconds(samples []sample, cost float64) (seconds float64) {
 
 // buildSamples chooses organizations, and first documents, in proportion to their cost, so each sample stands for an equal share of source.
 func (x *Indexer) buildSamples(ctx context.Context, source sampledIndex, maxTotalCost, maxSampleCost float64) (samples []sample, _ error) {
-	orgs, totalCost := source.orgs, getTotalCost(source.size)
+	orgs, totalCost := source.orgs, build.GetTotalCost(source.size)
 	worker, err := builder.StartWorker(builder.LowPriority)
 	if err != nil {
 		return nil, err
@@ -139,7 +140,7 @@ func (x *Indexer) buildSamples(ctx context.Context, source sampledIndex, maxTota
 	slices.SortFunc(orgs, func(a, b sampledOrg) int { return cmp.Compare(a.view.Size.TextBytes, b.view.Size.TextBytes) })
 	ends, end := make([]int64, len(orgs)), int64(0)
 	for i, listed := range orgs {
-		end += getTotalCost(listed.view.Size)
+		end += build.GetTotalCost(listed.view.Size)
 		ends[i] = end
 	}
 	for i, sampledCost := 0, 0.0; i < maxSampleCount && sampledCost < maxTotalCost; i++ {
@@ -163,7 +164,7 @@ func (x *Indexer) buildSamples(ctx context.Context, source sampledIndex, maxTota
 func findOrdinalByCost(view *catalog.View, offset int64) catalog.Ordinal {
 	for ordinal := range view.GetOrdinalCount() {
 		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 {
-			if offset -= getCost(entry); offset < 0 {
+			if offset -= build.GetCost(entry); offset < 0 {
 				return ordinal
 			}
 		}
@@ -182,7 +183,7 @@ func (x *Indexer) buildSample(ctx context.Context, worker *builder.Worker, schem
 				continue
 			}
 			err := source.org.ReadText(x.Store, source.view.GetTextKey(entry), func(id, text []byte) error {
-				built.cost += float64(getCost(entry))
+				built.cost += float64(build.GetCost(entry))
 				return addText(source.org.Name, builder.Text{ID: string(id), Timestamp: uint64(entry.TextTimestamp), Encoded: text})
 			})
 			if err != nil && !errors.Is(err, store.ErrTextNotFound) {

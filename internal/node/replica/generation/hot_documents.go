@@ -7,6 +7,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/build"
 )
 
 // A hot document changes more often than its organization's rounds end, as it can during an import. Each round then
@@ -121,13 +122,13 @@ func (o *orgIndex) planHotTask(view *catalog.View, ordinals []catalog.Ordinal) (
 			continue
 		}
 		entry := view.GetDocument(ordinal).Entry
-		if entry.TextTimestamp == 0 || o.isLargeDocument(entry.DocumentHash, entry.TextBytes) || !o.isMissing(ordinal, entry) {
+		if entry.TextTimestamp == 0 || o.isLargeDocument(entry.DocumentHash, entry.TextBytes) || !o.IsMissing(ordinal, entry) {
 			continue
 		}
-		if planned.bytes+int(getCost(entry)) > maxInlineRoundBytes {
+		if planned.bytes+int(build.GetCost(entry)) > maxInlineRoundBytes {
 			return planned, ordinals[i:]
 		}
-		planned.ordinals, planned.bytes, o.nextHotOrdinal = append(planned.ordinals, ordinal), planned.bytes+int(getCost(entry)), ordinal+1
+		planned.ordinals, planned.bytes, o.nextHotOrdinal = append(planned.ordinals, ordinal), planned.bytes+int(build.GetCost(entry)), ordinal+1
 	}
 	return planned, nil
 }

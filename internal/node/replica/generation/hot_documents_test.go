@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/build"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
@@ -28,7 +29,7 @@ func TestSuccessiveQueriesIndexEveryHotDocument(t *testing.T) {
 		f.replaceTexts(documentCount, version, fmt.Sprint(strings.Repeat("comment ", 40_000), version))
 		require.NoError(t, o.indexHotDocuments(o.org.GetView(), 0))
 		for _, ordinal := range o.subscription.ListHotOrdinals(documentCount) {
-			if !o.isMissing(ordinal, o.org.GetView().GetDocument(ordinal).Entry) {
+			if !o.IsMissing(ordinal, o.org.GetView().GetDocument(ordinal).Entry) {
 				visible[ordinal] = true
 			}
 		}
@@ -47,7 +48,7 @@ func TestOneQueryIndexesHotDocumentsOfSeveralTasks(t *testing.T) {
 	ordinals := o.subscription.ListHotOrdinals(documentCount)
 	require.Len(t, ordinals, documentCount)
 	for _, ordinal := range ordinals {
-		require.False(t, o.isMissing(ordinal, o.org.GetView().GetDocument(ordinal).Entry), "ordinal=%d", ordinal)
+		require.False(t, o.IsMissing(ordinal, o.org.GetView().GetDocument(ordinal).Entry), "ordinal=%d", ordinal)
 	}
 }
 
@@ -137,7 +138,7 @@ func TestHotPassLeavesNoSupersededTextBehindTheWatermark(t *testing.T) {
 			r.commitTask(taskOutput{})
 		}
 		entry := r.view.GetDocument(ordinal).Entry
-		require.False(t, o.isMissing(ordinal, entry) && o.subscription.GetBacklog().IsAfter(entry.TextTimestamp), "isRoundFinished=%t", isRoundFinished)
+		require.False(t, o.IsMissing(ordinal, entry) && o.subscription.GetBacklog().IsAfter(entry.TextTimestamp), "isRoundFinished=%t", isRoundFinished)
 	}
 }
 
@@ -209,7 +210,7 @@ func TestQueryIndexesOtherEditsOnlyWhileTheRoundWaitsForALargeText(t *testing.T)
 		require.NoError(t, o.indexHotDocuments(view, testTimeout))
 		for _, ordinal := range ordinals {
 			entry := view.GetDocument(ordinal).Entry
-			require.Equal(t, isIndexed && int(entry.TextBytes) < textBytes, !o.isMissing(ordinal, entry), "TextBytes=%d", entry.TextBytes)
+			require.Equal(t, isIndexed && int(entry.TextBytes) < textBytes, !o.IsMissing(ordinal, entry), "TextBytes=%d", entry.TextBytes)
 		}
 	}
 }
@@ -223,14 +224,14 @@ func TestWorkerIndexesLongTextsWhileTheRoundWaitsForALargeOne(t *testing.T) {
 	f.applyOperation(storetest.NewPut(org, "attachment", 1, strings.Repeat(" ", maxInlineRoundBytes), nil))
 	r, _ := o.planRound()
 	for i := range maxOvertakingTaskCount + 1 {
-		f.applyOperation(storetest.NewPut(org, fmt.Sprint("after", i), 1, strings.Repeat(" ", min(MinSlowTextBytes<<i, maxInlineRoundBytes-int(getCost(catalog.Entry{})))), nil))
+		f.applyOperation(storetest.NewPut(org, fmt.Sprint("after", i), 1, strings.Repeat(" ", min(MinSlowTextBytes<<i, maxInlineRoundBytes-int(build.GetCost(catalog.Entry{})))), nil))
 	}
 	ordinals := append(o.subscription.ListPendingOrdinals(10), r.missing...)
 	f.applyOperation(storetest.NewPut(org, "later attachment", 1, strings.Repeat(" ", maxInlineRoundBytes), nil))
 	require.Eventually(t, func() bool {
 		f.indexer.maintainIndexes()
 		view := o.org.GetView()
-		missing := slices.DeleteFunc(slices.Clone(ordinals), func(ordinal catalog.Ordinal) bool { return !o.isMissing(ordinal, view.GetDocument(ordinal).Entry) })
+		missing := slices.DeleteFunc(slices.Clone(ordinals), func(ordinal catalog.Ordinal) bool { return !o.IsMissing(ordinal, view.GetDocument(ordinal).Entry) })
 		return slices.Equal(missing, r.missing[1:])
 	}, testTimeout, 10*time.Millisecond)
 	o.mutex.Lock()

@@ -67,7 +67,9 @@ func (ix *Index) isBlocked(class jobClass) bool {
 	}
 }
 
-func (x *Indexer) isScanning() bool { return x.activeUnitCount.Load() > 0 || x.GetUnsyncedBytes() > 0 }
+func (x *Indexer) isScanning() bool {
+	return x.units.ActiveUnitCount.Load() > 0 || x.GetUnsyncedBytes() > 0
+}
 
 // getRewriteBytes returns what one pass may copy out of files with dead segments. A build that has space needs the disk more.
 func (x *Indexer) getRewriteBytes() int {

@@ -98,14 +98,14 @@ func TestIdleMergeWaitsForTheUnitsOfABuild(t *testing.T) {
 	}
 	reserved := o.index.PlanMerge()
 	o.mutex.Unlock()
-	f.indexer.activeUnitCount.Add(1)
+	f.indexer.units.ActiveUnitCount.Add(1)
 	o.queueIdleMerge(reserved)
 	f.waitUntil("the merge is parked", func() bool {
 		ix.mutex.RLock()
 		defer ix.mutex.RUnlock()
 		return len(ix.parked[idleMergeClass]) == 1
 	})
-	f.indexer.activeUnitCount.Add(-1)
+	f.indexer.units.ActiveUnitCount.Add(-1)
 	f.waitUntil("the segment is rewritten", func() bool {
 		return slices.Collect(o.published.Load().index.GetSegments())[0].GetDocumentCount() == 1
 	})

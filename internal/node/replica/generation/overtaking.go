@@ -5,6 +5,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/build"
 )
 
 // No query can index a long text. While its organization's round waits for a large text, a worker therefore indexes it ahead of
@@ -34,7 +35,7 @@ func (o *orgIndex) overtakeRound(large *round) {
 		}
 		entry := view.GetDocument(ordinal).Entry
 		if entry.TextBytes >= MinSlowTextBytes && !IsLargeText(entry.TextBytes) && o.claimOvertakingTask(large, ordinal, entry) {
-			planned := task{ordinals: []catalog.Ordinal{ordinal}, textCount: 1, bytes: int(getCost(entry)), needsWorker: true}
+			planned := task{ordinals: []catalog.Ordinal{ordinal}, textCount: 1, bytes: int(build.GetCost(entry)), needsWorker: true}
 			// In its organization's flow, the job would queue behind the round's other tasks.
 			o.owner.submitJob(job{taskClass, o.owner.files.directory, int64(planned.bytes), func() { o.runOvertakingTask(large, planned) }})
 		}

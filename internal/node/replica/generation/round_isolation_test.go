@@ -66,19 +66,14 @@ func TestResumedGenerationSharesNoQueueWithReadyOnes(t *testing.T) {
 	}
 }
 
-func TestTaskAndUnitStayWithinTheirLimitsWhenTextsGrow(t *testing.T) {
+func TestTaskStaysWithinItsLimitWhenTextsGrow(t *testing.T) {
 	f, o := newBuiltFixture(t)
 	holdRound(o)
 	f.replaceTexts(alwaysBulkDocuments, 2, "short")
 	r, tasks := o.planRound()
-	attempts := unitAttempts{bulkScan: f.index.bulk, unit: newUnit(unitID{})}
-	attempts.unit.addPart(unitPart{o, tasks[0].ordinals}, int64(tasks[0].bytes))
 	const textBytes = 512 << 10
 	f.replaceTexts(alwaysBulkDocuments, 3, "grown"+strings.Repeat(" ", textBytes))
 
-	_, orgs, err := attempts.listTexts()
-	require.NoError(t, err)
-	require.LessOrEqual(t, int(orgs[0].EndIndex), maxUnitBytes/textBytes+1)
 	output, err := r.readTask(tasks[0], o.org.GetView(), func(builder.Text) error { return nil })
 	require.NoError(t, err)
 	require.LessOrEqual(t, len(output.indexed), maxTaskBytes/textBytes+1)

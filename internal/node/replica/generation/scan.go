@@ -6,12 +6,12 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/build"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
@@ -29,30 +29,11 @@ const (
 	buildMarkerName = "building"
 )
 
-// unit is the work of one segment file.
-type unit struct {
-	id    unitID
-	parts []unitPart
-	bytes int64
-	// isShared means that the partition's other replicas plan the same unit.
-	isShared bool
-	// mayBeIndexed means that files from before the scan may hold the unit's documents.
-	mayBeIndexed bool
-	isBuiltHere  atomic.Bool
-
-	// file is valid once obtained is closed. It is nil if the unit was skipped or has failed.
-	file               *storedFile
-	obtained, finished chan struct{}
-}
-
-func newUnit(id unitID) *unit {
-	return &unit{id: id, obtained: make(chan struct{}), finished: make(chan struct{})}
-}
-
 // bulkScan does most of a generation's scan before its rounds start, at low priority, and shares
 // that work among the partition's replicas. It is only an accelerator: its files are attached like
 // those found on disk, and the first round of each organization indexes whatever is still missing.
 type bulkScan struct {
+	*build.Scan
 	owner *Index
 	// isBuild means that the scan started before the generation was ready, or continues one that did. Its units then wait for disk
 	// space, also once other replicas have made the generation ready. Other scans leave such units to rounds, which index in memory.
@@ -60,17 +41,13 @@ type bulkScan struct {
 	// hadDirectory means that the generation's directory existed at Open. Only its marker then makes the scan a build:
 	// the settings may be from a replayed record that precedes the one that made the generation ready.
 	hadDirectory bool
-	// isInUse is set by each request of another replica.
-	isInUse atomic.Bool
-
-	mutex sync.Mutex
-	units map[unitID]*unit
-	// builders is who builds each unit, as far as this replica knows. The leader's decides.
-	builders map[unitID]NodeID
 }
 
 func newBulkScan(ix *Index) *bulkScan {
-	return &bulkScan{owner: ix, builders: map[unitID]NodeID{}}
+	return &bulkScan{owner: ix, Scan: build.NewScan(build.Config{
+		Context: ix.context, Partition: ix.partition, GenerationID: uint64(ix.key.ID), GenerationUUID: []byte(ix.key.UUID),
+		Peers: ix.peers, Target: buildTarget{ix}, Capacity: ix.indexer.units, Logger: ix.indexer.Logger.With("directory", ix.files.directory),
+	})}
 }
 
 // startScan acts once, when the generation is first not paused. That is at the same log record on
@@ -102,9 +79,9 @@ func (ix *Index) startScan() {
 		ix.startPersistIfDue()
 		for isInUse := true; isInUse; {
 			wasReady := ix.GetSettings().Ready
-			isInUse = ctxtime.TrySleep(ix.context, unitRetention) && (ix.bulk.isInUse.Swap(false) || !wasReady)
+			isInUse = ctxtime.TrySleep(ix.context, unitRetention) && (ix.bulk.IsInUse.Swap(false) || !wasReady)
 		}
-		ix.bulk.releaseUnits()
+		ix.bulk.ReleaseUnits()
 	})
 }
 
@@ -115,40 +92,39 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	if isServing && s.hadDirectory {
 		threshold = minServingBulkBytes
 	}
-	minCopyBytes := getTotalCost(ix.getSizeInScope()) / indexingToCopyCostRatio
+	minCopyBytes := build.GetTotalCost(ix.getSizeInScope()) / build.IndexingToCopyCostRatio
 	if isServing {
 		threshold = max(threshold, minCopyBytes)
 	}
-	var units []*unit
-	var peerIDs []unitID
+	pass := &build.Pass{}
+	var peerIDs []build.UnitID
 	if unscannedBytes := ix.countUnscannedBytes(views); unscannedBytes >= threshold || isServing && unscannedBytes > minCopyBytes && hasUnreadableText(views) {
 		if s.hadDirectory && !isServing {
-			peerIDs = ix.waitForPeerUnits(ctx)
+			peerIDs = s.WaitForPeerUnits(ctx)
 		}
-		units = s.planPass(scanned, peerIDs, func(o *orgIndex) plannedOrg { return o.listDocuments(views[o]) })
+		pass = s.planPass(scanned, peerIDs, func(o *orgIndex) build.PlannedOrg { return build.ListDocuments(o, views[o]) })
 	}
 	clear(views)
 	copiesOrgs := isServing || ix.GetSettings().Ready && len(peerIDs) == 0
-	s.publishUnits(units, copiesOrgs || ix.files.getTotalBytes()+ix.heapBytes.Load() > 0)
-	if len(units) == 0 {
+	s.PublishUnits(pass, copiesOrgs || ix.files.getTotalBytes()+ix.heapBytes.Load() > 0)
+	if pass.GetBytes() == 0 {
 		if s.hadDirectory && !ix.GetSettings().Ready {
 			ix.running.Go(func() { s.offerFinishedScan(ctx, scanned) })
 		}
 		return
 	}
 	if s.setBuildMarker(true); copiesOrgs {
-		s.copyOrgs(ctx, units)
+		s.copyOrgs(ctx, pass)
 	}
-	scannedBytes := sumBytes(units)
+	scannedBytes := pass.GetBytes()
 	if s.hadDirectory && !copiesOrgs {
-		units = s.offerIndexedUnits(units)
+		s.OfferIndexedUnits(pass)
 	}
 	_, _, voters := ix.peers.GetNodes()
-	ix.indexer.scheduler.registerScan(sumBytes(units) / int64(max(len(voters), 1)))
+	ix.indexer.scheduler.registerScan(pass.GetBytes() / int64(max(len(voters), 1)))
 	defer ix.indexer.scheduler.unregisterScan()
-	ix.indexer.units.recordBuild(0, 0) // Idle workers were not starved.
 	start := time.Now()
-	s.runUnits(units)
+	s.RunPass(pass)
 	catchUpStart := time.Now()
 	var catchUpBytes int64
 	if !isServing {
@@ -156,7 +132,7 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	}
 	if ctx.Err() == nil {
 		ix.indexer.Logger.Info("finished a scan", "partition", ix.partition, "generation", ix.GetSettings().Name,
-			"bytes", scannedBytes, "built_bytes", sumBytes(slices.DeleteFunc(units, func(u *unit) bool { return !u.isBuiltHere.Load() })),
+			"bytes", scannedBytes, "built_bytes", pass.GetBuiltBytes(),
 			"duration", catchUpStart.Sub(start).Round(time.Millisecond),
 			"catch_up_bytes", catchUpBytes, "catch_up_duration", time.Since(catchUpStart).Round(time.Millisecond))
 	}
@@ -192,30 +168,32 @@ func (s *bulkScan) setBuildMarker(isPresent bool) {
 // Each must halve the remainder, or else rounds take over, which have the priority of edits.
 func (s *bulkScan) runCatchUpPasses(scanned []*orgIndex, previousBytes int64) (totalBytes int64) {
 	for {
-		units := s.planPass(scanned, nil, (*orgIndex).listMissingDocuments)
-		if missingBytes := sumBytes(units); missingBytes < minCatchUpBytes || missingBytes > previousBytes/2 {
+		pass := s.planPass(scanned, nil, (*orgIndex).listMissingDocuments)
+		if missingBytes := pass.GetBytes(); missingBytes < minCatchUpBytes || missingBytes > previousBytes/2 {
 			return totalBytes
 		}
-		previousBytes = s.runUnits(units)
+		previousBytes = s.RunPass(pass)
 		totalBytes += previousBytes
 	}
 }
 
+// offerFinishedScan is for a restarted replica that has no units left, while others may have. It delays no round.
+func (s *bulkScan) offerFinishedScan(ctx context.Context, scanned []*orgIndex) {
+	s.OfferFinishedUnits(s.planPass(scanned, s.WaitForPeerUnits(ctx), func(o *orgIndex) build.PlannedOrg { return build.ListDocuments(o, o.GetDocuments()) }))
+}
+
 // planPass returns nothing after Close. It is a job because it visits every document, and all
 // partitions of a node start their scans together. Without ids, it chooses the units itself.
-func (s *bulkScan) planPass(scanned []*orgIndex, ids []unitID, listDocuments func(*orgIndex) plannedOrg) (units []*unit) {
-	ix := s.owner
+func (s *bulkScan) planPass(scanned []*orgIndex, ids []build.UnitID, listDocuments func(*orgIndex) build.PlannedOrg) *build.Pass {
+	ix, pass := s.owner, &build.Pass{}
 	_ = ix.indexer.scheduler.runJob(ix.context, job{class: backgroundClass, flow: ix.files.directory, run: func() {
-		orgs := make([]plannedOrg, len(scanned))
+		orgs := make([]build.PlannedOrg, len(scanned))
 		for i, o := range scanned {
 			orgs[i] = listDocuments(o)
 		}
-		if len(ids) == 0 {
-			ids = planUnits(orgs, ix.indexer.units.minUnitBytes)
-		}
-		units = fillUnits(ids, orgs)
+		pass = s.PlanPass(orgs, ids)
 	}})
-	return units
+	return pass
 }
 
 // countUnscannedBytes estimates what the files on disk lack.
@@ -227,52 +205,14 @@ func (ix *Index) countUnscannedBytes(views map[*orgIndex]*catalog.View) int64 {
 	ix.mutex.Lock()
 	defer ix.mutex.Unlock()
 	ix.scan.total = total
-	return getTotalCost(total) - getTotalCost(ix.scan.done)
-}
-
-func sumBytes(units []*unit) (count int64) {
-	for _, summed := range units {
-		count += summed.bytes
-	}
-	return count
-}
-
-func (s *bulkScan) publishUnits(units []*unit, mayBeIndexed bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.units = map[unitID]*unit{}
-	for _, shared := range units {
-		shared.isShared, shared.mayBeIndexed, s.units[shared.id] = true, mayBeIndexed, shared
-	}
-}
-
-// runUnits returns the size of units, once each is built, copied or given up.
-func (s *bulkScan) runUnits(units []*unit) int64 {
-	ix, totalBytes := s.owner, sumBytes(units)
-	for i, cost := range computeUnitCosts(units) {
-		s.submitUnit(units[i], cost)
-	}
-	for _, awaited := range units {
-		select {
-		case <-awaited.finished:
-		case <-ix.context.Done():
-		}
-	}
-	return totalBytes
-}
-
-func (s *bulkScan) releaseUnits() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.units = nil
-	clear(s.builders)
+	return build.GetTotalCost(total) - build.GetTotalCost(ix.scan.done)
 }
 
 // hasUnreadableText reads every text of views that the index lacks. Only a copy of another replica's segments can index an unreadable one.
 func hasUnreadableText(views map[*orgIndex]*catalog.View) bool {
 	for o, view := range views {
 		for ordinal := range view.GetOrdinalCount() {
-			if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp == 0 || !o.isMissing(ordinal, entry) {
+			if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp == 0 || !o.IsMissing(ordinal, entry) {
 				continue
 			}
 			if _, err := o.readText(ordinal, view, func(builder.Text) error { return nil }); errors.Is(err, store.ErrTextUnreadable) {

@@ -27,7 +27,7 @@ func TestRestartOfAllReplicasRepeatsNoUnitThatOneHasFinished(t *testing.T) {
 	}
 	buildOnReplicas(false, ahead)
 	// Without a free worker, a slow copy starts no build.
-	behind.indexer.units.buildCount.Add(1000)
+	behind.indexer.units.BuildCount.Add(1000)
 	buildOnReplicas(false, behind)
 	for i, expected := range []int{1, 0} {
 		builtCount, unitCount := countBuiltUnits(set.replicas[i])
@@ -40,7 +40,7 @@ func TestRestartedFollowerCopiesThePlanAndTheUnitsOfAFinishedLeader(t *testing.T
 	set := newReplicaSet(t, 2, 400)
 	leader, follower := set.replicas[0], set.replicas[1]
 	buildOnReplicas(false, leader)
-	expected := leader.index.ListUnits().Units
+	expected := leader.index.GetScan().ListUnits().Units
 	for document := range 60 {
 		follower.applyOperation(storetest.NewDelete(org, fmt.Sprint(document), 2))
 	}
@@ -49,12 +49,12 @@ func TestRestartedFollowerCopiesThePlanAndTheUnitsOfAFinishedLeader(t *testing.T
 	}
 	building := newSettings(false)
 	building.Ready = false
-	follower.indexer.units.buildCount.Add(1000)
+	follower.indexer.units.BuildCount.Add(1000)
 	follower.index.SetSettings(building)
-	leader.waitUntil("the follower has asked for units", leader.index.bulk.isInUse.Load)
+	leader.waitUntil("the follower has asked for units", leader.index.bulk.IsInUse.Load)
 	buildOnReplicas(false, set.replicas...)
 	builtCount, unitCount := countBuiltUnits(follower)
 	require.Zero(t, builtCount)
 	require.Positive(t, unitCount)
-	require.Subset(t, expected, follower.index.ListUnits().Units)
+	require.Subset(t, expected, follower.index.GetScan().ListUnits().Units)
 }

@@ -52,11 +52,11 @@ func (p replicaPeers) DialNode(node NodeID) (pb.SegmentsClient, error) {
 }
 
 func (c peerClient) ClaimUnit(_ context.Context, request *pb.ClaimUnitRequest, _ ...grpc.CallOption) (*pb.ClaimUnitResponse, error) {
-	return c.target.index.ClaimUnit(request), nil
+	return c.target.index.GetScan().ClaimUnit(request), nil
 }
 
 func (c peerClient) ListUnits(context.Context, *pb.ListUnitsRequest, ...grpc.CallOption) (*pb.ListUnitsResponse, error) {
-	return c.target.index.ListUnits(), nil
+	return c.target.index.GetScan().ListUnits(), nil
 }
 
 func (p replicaPeers) Download(ctx context.Context, node NodeID, request *pb.CopySegmentsRequest, _ time.Duration,
@@ -81,7 +81,7 @@ func newReplicaSet(t *testing.T, replicaCount, documentCount int) *replicaSet {
 	set := &replicaSet{damageCopy: func([]byte) error { return nil }}
 	for i := range replicaCount {
 		f := newFixture(t)
-		f.peers, f.indexer.units.minUnitBytes = replicaPeers{set, NodeID(i + 1)}, 1<<20
+		f.peers, f.indexer.units.MinUnitBytes = replicaPeers{set, NodeID(i + 1)}, 1<<20
 		for document := range documentCount {
 			name := org
 			if document%4 == 0 {
@@ -108,15 +108,8 @@ func buildOnReplicas(isReady bool, replicas ...*fixture) {
 }
 
 func countBuiltUnits(f *fixture) (builtCount, unitCount int) {
-	s := f.index.bulk
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, planned := range s.units {
-		if planned.isBuiltHere.Load() {
-			builtCount++
-		}
-	}
-	return builtCount, len(s.units)
+	builtCount, _, unitCount = f.index.bulk.CountUnits()
+	return builtCount, unitCount
 }
 
 func TestEachUnitIsBuiltOnceAndCopiedToTheOthers(t *testing.T) {
@@ -159,7 +152,7 @@ func TestBuildCompletesWhenCopiesFailOrAreDamaged(t *testing.T) {
 func TestNewReplicaCopiesAServingGeneration(t *testing.T) {
 	set := newReplicaSet(t, 2, 200)
 	buildOnReplicas(false, set.replicas[0])
-	set.replicas[0].index.bulk.releaseUnits()
+	set.replicas[0].index.bulk.ReleaseUnits()
 	buildOnReplicas(true, set.replicas[1])
 	if builtCount, unitCount := countBuiltUnits(set.replicas[1]); unitCount == 0 || builtCount != 0 || set.copiedFileCount.Load() == 0 {
 		t.Errorf("the new replica built %d of %d units and copied %d files, expected only copies", builtCount, unitCount, set.copiedFileCount.Load())
@@ -211,7 +204,7 @@ func TestBuildEndsWhenIdlePriorityGetsNoCPU(t *testing.T) {
 func TestReplicaWhoseCopiesAreBackedUpBuildsUnitsItself(t *testing.T) {
 	set := newReplicaSet(t, 2, 200)
 	buildOnReplicas(false, set.replicas[0])
-	set.replicas[1].indexer.units.freeCopyCount.Store(0)
+	set.replicas[1].indexer.units.FreeCopyCount.Store(0)
 	buildOnReplicas(false, set.replicas[1])
 	if builtCount, unitCount := countBuiltUnits(set.replicas[1]); builtCount != unitCount || set.copiedFileCount.Load() != 0 {
 		t.Errorf("built %d of %d units and copied %d, expected no copy", builtCount, unitCount, set.copiedFileCount.Load())
@@ -224,7 +217,7 @@ func TestUnitsOfALostBuilderAreCopiedFromAnotherReplica(t *testing.T) {
 	buildOnReplicas(false, set.replicas[0])
 	set.lostNode = 3
 	// Without a free worker, a slow copy starts no build.
-	set.replicas[1].indexer.units.buildCount.Add(1000)
+	set.replicas[1].indexer.units.BuildCount.Add(1000)
 	buildOnReplicas(false, set.replicas[1])
 	builtCount, _ := countBuiltUnits(set.replicas[1])
 	require.Zero(t, builtCount)

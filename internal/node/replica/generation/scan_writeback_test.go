@@ -103,15 +103,8 @@ func TestScanWaitsWhileTooManyBytesAreUnsynced(t *testing.T) {
 	building.Ready = false
 	f.index.SetSettings(building)
 	f.waitUntil("every unit is built", func() bool {
-		s := f.index.bulk
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		for _, planned := range s.units {
-			if !planned.hasFile() {
-				return false
-			}
-		}
-		return len(s.units) > 0
+		_, obtainedCount, unitCount := f.index.bulk.CountUnits()
+		return unitCount > 0 && obtainedCount == unitCount
 	})
 	require.Zero(t, f.index.files.getTotalBytes())
 	f.indexer.writeback.unsyncedBytes.Add(-backlogBytes)

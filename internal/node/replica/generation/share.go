@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/build"
 )
 
 // A bulk load is indexed once: the leader keeps the segments of its recent large rounds, and a
@@ -165,7 +166,7 @@ func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
 	request := &pb.CopySegmentsRequest{Round: &pb.RoundInterval{
 		Org: o.org.Name, FirstTimestamp: uint64(timestamps.first), LastTimestamp: uint64(timestamps.last),
 	}}
-	err := ix.downloadSegments(ctx, leader, request, func(input io.Reader) error {
+	err := ix.bulk.DownloadSegments(ctx, leader, request, func(input io.Reader) error {
 		_, err := data.ReadFrom(input)
 		return err
 	})
@@ -183,7 +184,7 @@ func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
 		planned.ordinals = slices.DeleteFunc(planned.ordinals, func(ordinal catalog.Ordinal) bool {
 			if entry := r.view.GetDocument(ordinal).Entry; adopted[ordinal] && entry.TextTimestamp != 0 {
 				planned.textCount--
-				planned.bytes -= int(getCost(entry))
+				planned.bytes -= int(build.GetCost(entry))
 			}
 			return adopted[ordinal]
 		})

@@ -8,6 +8,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/build"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -45,7 +46,7 @@ func (o *orgIndex) watchLargeDocuments(ctx context.Context, cancel func(), plann
 
 // isLargeTextSupersededLocked reports whether another large text has replaced one of output, which has been added to the index.
 func (o *orgIndex) isLargeTextSupersededLocked(output taskOutput) bool {
-	if getTotalCost(output.size) < MinSlowTextBytes {
+	if build.GetTotalCost(output.size) < MinSlowTextBytes {
 		return false
 	}
 	view := o.org.GetView()
@@ -57,7 +58,7 @@ func (o *orgIndex) isLargeTextSupersededLocked(output taskOutput) bool {
 
 // IsLargeText reports whether only a worker process indexes a text of textBytes.
 func IsLargeText(textBytes uint32) bool {
-	return getCost(catalog.Entry{TextBytes: textBytes}) > maxInlineRoundBytes
+	return build.GetCost(catalog.Entry{TextBytes: textBytes}) > maxInlineRoundBytes
 }
 
 // IsLargeDocument is IsLargeText, but also holds for a shorter text of a document that no query could index.

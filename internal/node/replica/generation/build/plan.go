@@ -1,4 +1,4 @@
-package generation
+package build
 
 import (
 	"cmp"
@@ -24,40 +24,44 @@ const (
 	largePieceBytes      = 32 << 20
 	maxPieceBytes        = 128 << 20
 	minLargestPieceCount = 32
+	// documentOverheadBytes is the cost of a document beyond its text.
+	documentOverheadBytes = 64
 	// passCost is the scheduling cost of a pass of any size, so that all partitions of a node end together.
 	passCost = 1 << 20
 )
 
-// unitID names a unit, and says which texts it holds: those of a range of organizations, up to lastTimestamp, that are in no
+// UnitID names a unit, and says which texts it holds: those of a range of organizations, up to lastTimestamp, that are in no
 // unit of one organization with an earlier lastTimestamp.
-type unitID struct {
+type UnitID struct {
 	firstOrgHash, lastOrgHash uint64
 	lastTimestamp             keyspace.Timestamp
 }
 
-func (id unitID) encode() *pb.UnitID {
+func (id UnitID) encode() *pb.UnitID {
 	return &pb.UnitID{FirstOrgHash: id.firstOrgHash, LastOrgHash: id.lastOrgHash, LastTimestamp: uint64(id.lastTimestamp)}
 }
 
-func decodeUnitID(encoded *pb.UnitID) unitID {
-	return unitID{encoded.GetFirstOrgHash(), encoded.GetLastOrgHash(), keyspace.Timestamp(encoded.GetLastTimestamp())}
+func decodeUnitID(encoded *pb.UnitID) UnitID {
+	return UnitID{encoded.GetFirstOrgHash(), encoded.GetLastOrgHash(), keyspace.Timestamp(encoded.GetLastTimestamp())}
 }
 
 // unitPart is the documents of one organization in a unit.
 type unitPart struct {
-	orgIndex *orgIndex
+	org      Org
 	ordinals []catalog.Ordinal
 }
 
-func getCost(entry catalog.Entry) int64 { return int64(entry.TextBytes) + documentOverheadBytes }
+// GetCost returns the work of indexing entry, in bytes of text.
+func GetCost(entry catalog.Entry) int64 { return int64(entry.TextBytes) + documentOverheadBytes }
 
-func getTotalCost(size catalog.Size) int64 {
+// GetTotalCost is the sum of GetCost over documents of size.
+func GetTotalCost(size catalog.Size) int64 {
 	return size.TextBytes + size.DocumentCount*documentOverheadBytes
 }
 
-// plannedOrg is the documents of one organization that a pass indexes.
-type plannedOrg struct {
-	orgIndex *orgIndex
+// PlannedOrg is the documents of one organization that a pass indexes.
+type PlannedOrg struct {
+	org Org
 	// texts is in order of timestamp. That is the order of the store's files, and the same on every replica.
 	texts []plannedText
 	bytes int64
@@ -70,23 +74,23 @@ type plannedText struct {
 }
 
 // planDocuments leaves out the ordinals that are unused in view.
-func (o *orgIndex) planDocuments(view *catalog.View, ordinals iter.Seq[catalog.Ordinal], maxCount int) plannedOrg {
-	planned := plannedOrg{orgIndex: o, texts: make([]plannedText, 0, maxCount)}
+func planDocuments(o Org, view *catalog.View, ordinals iter.Seq[catalog.Ordinal], maxCount int) PlannedOrg {
+	planned := PlannedOrg{org: o, texts: make([]plannedText, 0, maxCount)}
 	var yielder pressure.Yielder
 	for ordinal := range ordinals {
 		yielder.Yield()
 		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 {
-			planned.texts = append(planned.texts, plannedText{entry.TextTimestamp, ordinal, uint32(getCost(entry))})
-			planned.bytes += getCost(entry)
+			planned.texts = append(planned.texts, plannedText{entry.TextTimestamp, ordinal, uint32(GetCost(entry))})
+			planned.bytes += GetCost(entry)
 		}
 	}
 	slices.SortFunc(planned.texts, func(a, b plannedText) int { return cmp.Compare(a.timestamp, b.timestamp) })
 	return planned
 }
 
-// listDocuments returns all documents of view.
-func (o *orgIndex) listDocuments(view *catalog.View) plannedOrg {
-	return o.planDocuments(view, func(yield func(catalog.Ordinal) bool) {
+// ListDocuments returns all documents of view.
+func ListDocuments(o Org, view *catalog.View) PlannedOrg {
+	return planDocuments(o, view, func(yield func(catalog.Ordinal) bool) {
 		for ordinal := range view.GetOrdinalCount() {
 			if !yield(ordinal) {
 				return
@@ -95,30 +99,27 @@ func (o *orgIndex) listDocuments(view *catalog.View) plannedOrg {
 	}, int(view.Size.DocumentCount))
 }
 
-// listMissingDocuments may be called only before the first round.
-func (o *orgIndex) listMissingDocuments() plannedOrg {
-	o.mutex.Lock()
-	view, missing := o.takeMissingLocked()
-	o.mutex.Unlock()
-	return o.planDocuments(view, slices.Values(missing), len(missing))
+// ListOrdinals returns the documents of view at ordinals.
+func ListOrdinals(o Org, view *catalog.View, ordinals []catalog.Ordinal) PlannedOrg {
+	return planDocuments(o, view, slices.Values(ordinals), len(ordinals))
 }
 
 // planUnits cuts each large organization into pieces, and lets small ones share a unit.
-func planUnits(orgs []plannedOrg, minUnitBytes int64) (ids []unitID) {
+func planUnits(orgs []PlannedOrg, minUnitBytes int64) (ids []UnitID) {
 	var totalBytes int64
 	for _, planned := range orgs {
 		totalBytes += planned.bytes
 	}
 	pieceBytes := max(minUnitBytes, min(totalBytes/unitsPerPartition, largePieceBytes), min(totalBytes/minLargestPieceCount, maxPieceBytes))
 	unitBytes := min(pieceBytes, maxUnitBytes)
-	slices.SortFunc(orgs, func(a, b plannedOrg) int { return cmp.Compare(a.orgIndex.org.Hash, b.orgIndex.org.Hash) })
+	slices.SortFunc(orgs, func(a, b PlannedOrg) int { return cmp.Compare(a.org.GetCatalog().Hash, b.org.GetCatalog().Hash) })
 	sharedIndex, freeBytes := 0, int64(0)
 	for _, planned := range orgs {
 		if planned.bytes > unitBytes/2 {
 			ids = planned.appendPieces(ids, max(1, (planned.bytes+pieceBytes*2/3)/pieceBytes))
-		} else if hash := planned.orgIndex.org.Hash; len(planned.texts) > 0 {
+		} else if hash := planned.org.GetCatalog().Hash; len(planned.texts) > 0 {
 			if planned.bytes > freeBytes {
-				sharedIndex, freeBytes, ids = len(ids), unitBytes, append(ids, unitID{firstOrgHash: hash})
+				sharedIndex, freeBytes, ids = len(ids), unitBytes, append(ids, UnitID{firstOrgHash: hash})
 			}
 			shared := &ids[sharedIndex]
 			shared.lastOrgHash, shared.lastTimestamp = hash, max(shared.lastTimestamp, planned.texts[len(planned.texts)-1].timestamp)
@@ -129,20 +130,20 @@ func planUnits(orgs []plannedOrg, minUnitBytes int64) (ids []unitID) {
 }
 
 // appendPieces cuts the organization into at most pieceCount units of similar size.
-func (p plannedOrg) appendPieces(ids []unitID, pieceCount int64) []unitID {
+func (p PlannedOrg) appendPieces(ids []UnitID, pieceCount int64) []UnitID {
 	var cutBytes int64
 	for _, text := range p.texts {
 		piece := cutBytes * pieceCount / p.bytes
 		if cutBytes += int64(text.bytes); cutBytes*pieceCount/p.bytes > piece {
-			ids = append(ids, unitID{p.orgIndex.org.Hash, p.orgIndex.org.Hash, text.timestamp})
+			ids = append(ids, UnitID{p.org.GetCatalog().Hash, p.org.GetCatalog().Hash, text.timestamp})
 		}
 	}
 	return ids
 }
 
 // fillUnits returns those units of ids that hold texts of orgs, the largest first. ids may be planned from an earlier view.
-func fillUnits(ids []unitID, orgs []plannedOrg) (units []*unit) {
-	slices.SortFunc(ids, func(a, b unitID) int {
+func fillUnits(ids []UnitID, orgs []PlannedOrg) (units []*unit) {
+	slices.SortFunc(ids, func(a, b UnitID) int {
 		return cmp.Or(cmp.Compare(a.firstOrgHash, b.firstOrgHash), cmp.Compare(a.lastTimestamp, b.lastTimestamp))
 	})
 	var shared []*unit
@@ -156,7 +157,7 @@ func fillUnits(ids []unitID, orgs []plannedOrg) (units []*unit) {
 		}
 	}
 	for _, planned := range orgs {
-		hash := planned.orgIndex.org.Hash
+		hash := planned.org.GetCatalog().Hash
 		index, _ := slices.BinarySearchFunc(shared, hash, func(u *unit, hash uint64) int { return cmp.Compare(u.id.lastOrgHash, hash) })
 		if pieces := piecesByHash[hash]; len(pieces) > 0 {
 			planned.distributeTexts(pieces)
@@ -169,10 +170,10 @@ func fillUnits(ids []unitID, orgs []plannedOrg) (units []*unit) {
 }
 
 // distributeTexts takes units in order of their last timestamps.
-func (p plannedOrg) distributeTexts(units []*unit) {
+func (p PlannedOrg) distributeTexts(units []*unit) {
 	texts := p.texts
 	for _, filled := range units {
-		part, cost := unitPart{orgIndex: p.orgIndex}, int64(0)
+		part, cost := unitPart{org: p.org}, int64(0)
 		for ; len(texts) > 0 && texts[0].timestamp <= filled.id.lastTimestamp; texts = texts[1:] {
 			part.ordinals, cost = append(part.ordinals, texts[0].ordinal), cost+int64(texts[0].bytes)
 		}
@@ -199,15 +200,15 @@ func computeUnitCosts(units []*unit) []int64 {
 // listTexts returns the part's current texts, in the order of their segment, and subtracts their
 // cost from freeBytes. It stops when that is used up.
 func (p unitPart) listTexts(freeBytes *int64) []store.HintedText {
-	view, texts, order := p.orgIndex.getDocumentsInScope(), make([]store.HintedText, 0, len(p.ordinals)), make([]uint64, 0, len(p.ordinals))
+	view, texts, order := p.org.GetDocuments(), make([]store.HintedText, 0, len(p.ordinals)), make([]uint64, 0, len(p.ordinals))
 	var yielder pressure.Yielder
 	for _, ordinal := range p.ordinals {
 		yielder.Yield()
 		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && *freeBytes > 0 {
 			order = append(order, uint64(view.GetAudienceKey(ordinal))<<32|uint64(len(texts)))
 			key := view.GetTextKey(entry)
-			texts = append(texts, store.HintedText{Key: key, Hint: p.orgIndex.org.FindTextHint(key)})
-			*freeBytes -= getCost(entry)
+			texts = append(texts, store.HintedText{Key: key, Hint: p.org.GetCatalog().FindTextHint(key)})
+			*freeBytes -= GetCost(entry)
 		}
 	}
 	slices.Sort(order)
@@ -218,21 +219,14 @@ func (p unitPart) listTexts(freeBytes *int64) []store.HintedText {
 	return sorted
 }
 
-// isMissing reports whether the index lacks the text of entry.
-func (o *orgIndex) isMissing(ordinal catalog.Ordinal, entry catalog.Entry) bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return o.isMissingLocked(ordinal, entry.TextTimestamp)
-}
-
 // countMissingBytes returns the cost of the part's current documents that the index lacks.
 func (p unitPart) countMissingBytes() (count int64) {
-	view := p.orgIndex.getDocumentsInScope()
+	view := p.org.GetDocuments()
 	var yielder pressure.Yielder
 	for _, ordinal := range p.ordinals {
 		yielder.Yield()
-		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && p.orgIndex.isMissing(ordinal, entry) {
-			count += getCost(entry)
+		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && p.org.IsMissing(ordinal, entry) {
+			count += GetCost(entry)
 		}
 	}
 	return count

@@ -1,4 +1,4 @@
-package generation
+package build
 
 import (
 	"cmp"
@@ -8,7 +8,6 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
@@ -25,7 +24,7 @@ const (
 // from the replica that does. While the unit is overdue it adds others, and the first file wins. That
 // covers a slow or dead peer, a slow network, and a worker that gets no CPU under SCHED_IDLE.
 type unitAttempts struct {
-	*bulkScan
+	*Scan
 	unit    *unit
 	context context.Context
 	results chan attemptResult
@@ -44,52 +43,44 @@ type unitAttempts struct {
 }
 
 type attemptResult struct {
-	file *storedFile
+	file File
 	err  error
 }
 
-func (s *bulkScan) submitUnit(queued *unit, cost int64) {
-	ix := s.owner
-	ix.submitJob(job{claimClass, ix.files.directory, cost, func() {
-		if s.startUnit(queued) != nil && ctxtime.TrySleep(ix.context, spacePollInterval) {
+func (s *Scan) submitUnit(queued *unit, cost int64) {
+	s.Target.SubmitClaim(cost, func() {
+		if s.startUnit(queued) != nil && ctxtime.TrySleep(s.Context, spacePollInterval) {
 			s.submitUnit(queued, cost)
 		}
-	}})
+	})
 }
 
 // startUnit returns once the unit has a builder, or needs none. It fails after Close, and if a build has no space for the unit.
-func (s *bulkScan) startUnit(started *unit) error {
-	ix := s.owner
-	if err := ix.indexer.units.slots.Acquire(ix.context, 1); err != nil {
+func (s *Scan) startUnit(started *unit) error {
+	if err := s.Capacity.slots.Acquire(s.Context, 1); err != nil {
 		return err
 	}
-	claimedBytes := unitSpaceFactor * started.bytes
-	spaceErr := ix.indexer.space.ClaimSpace(claimedBytes, func(after diskspace.Usage) bool {
-		// The claims of a build end at its limit, so that they leave space for the segments of other generations.
-		before := after
-		before.AvailableBytes += uint64(claimedBytes)
-		return after.AllowsEdits() && (!s.isBuild.Load() || before.GetBuildBytes() > 0)
-	})
-	if spaceErr != nil && s.isBuild.Load() {
-		ix.indexer.units.slots.Release(1)
+	releaseSpace, mustWait, spaceErr := s.Target.ClaimSpace(unitSpaceFactor * started.bytes)
+	if mustWait {
+		s.Capacity.slots.Release(1)
 		return spaceErr
 	}
-	ix.indexer.activeUnitCount.Add(1)
-	a := &unitAttempts{bulkScan: s, unit: started, results: make(chan attemptResult), sources: map[NodeID]bool{}}
-	a.self, _, _ = ix.peers.GetNodes()
+	s.Capacity.ActiveUnitCount.Add(1)
+	a := &unitAttempts{Scan: s, unit: started, results: make(chan attemptResult), sources: map[NodeID]bool{}}
+	a.self, _, _ = s.Peers.GetNodes()
 	var source NodeID
 	if spaceErr == nil && (!started.mayBeIndexed || !started.isMostlyIndexed()) {
 		source = a.chooseSource()
 	}
-	ix.running.Go(func() {
-		if err := cmp.Or(a.indexUnit(source), spaceErr); err != nil && ix.context.Err() == nil {
-			ix.indexer.Logger.Warn("a unit of the scan failed and is left to a later pass", "directory", ix.files.directory, "error", err)
+	s.Target.StartGoroutine(func() {
+		if err := cmp.Or(a.indexUnit(source), spaceErr); err != nil && s.Context.Err() == nil {
+			s.Logger.Warn("a unit of the scan failed and is left to a later pass", "error", err)
 		}
 		if spaceErr == nil {
-			ix.indexer.space.ReleaseSpace(claimedBytes)
+			releaseSpace()
 		}
-		ix.indexer.activeUnitCount.Add(-1)
-		ix.indexer.units.slots.Release(1)
+		s.Capacity.ActiveUnitCount.Add(-1)
+		s.Capacity.slots.Release(1)
 		close(started.finished)
 	})
 	return nil
@@ -97,7 +88,7 @@ func (s *bulkScan) startUnit(started *unit) error {
 
 // indexUnit takes the result of chooseSource, and obtains no file if that is 0.
 func (a *unitAttempts) indexUnit(source NodeID) (err error) {
-	var file *storedFile
+	var file File
 	if source != 0 {
 		file, err = a.obtainFile(source)
 	}
@@ -106,20 +97,20 @@ func (a *unitAttempts) indexUnit(source NodeID) (err error) {
 	if close(a.unit.obtained); file == nil {
 		return err
 	}
-	return a.owner.adoptScannedFile(file)
+	return a.Target.AttachFile(file)
 }
 
-func (a *unitAttempts) obtainFile(source NodeID) (*storedFile, error) {
+func (a *unitAttempts) obtainFile(source NodeID) (File, error) {
 	var cancel context.CancelFunc
-	a.context, cancel = context.WithCancel(a.owner.context)
+	a.context, cancel = context.WithCancel(a.Context)
 	defer func() {
 		for cancel(); a.runningCount > 0; a.runningCount-- {
 			if late := <-a.results; late.err == nil {
-				a.owner.files.discardFile(late.file)
+				a.Target.DiscardFile(late.file)
 			}
 		}
 	}()
-	start, units := time.Now(), a.owner.indexer.units
+	start, units := time.Now(), a.Capacity
 	if a.requestFile(source); source == a.self {
 		units.endBuild()
 	}
@@ -134,7 +125,7 @@ func (a *unitAttempts) obtainFile(source NodeID) (*storedFile, error) {
 		case result := <-a.results:
 			a.runningCount--
 			if result.err != nil && a.runningCount == 0 && a.context.Err() == nil && !a.sources[a.self] {
-				a.owner.indexer.Logger.Debug("cannot copy a unit", "node", a.lastPeer, "error", result.err)
+				a.Logger.Debug("cannot copy a unit", "node", a.lastPeer, "error", result.err)
 				a.replacePeer()
 			}
 			if result.err == nil || a.runningCount == 0 {
@@ -148,7 +139,7 @@ func (a *unitAttempts) obtainFile(source NodeID) (*storedFile, error) {
 // are starved still copies, and where the network is the limit, replicas use it and their cores fully by indexing some units twice.
 // It returns 0 after Close. If it returns this node, the caller must end the build that it has reserved.
 func (a *unitAttempts) chooseSource() (source NodeID) {
-	for units := a.owner.indexer.units; a.owner.context.Err() == nil; units.waitForCapacity() {
+	for units := a.Capacity; a.Context.Err() == nil; units.waitForCapacity() {
 		if source == 0 && units.reserveBuild() {
 			if source = a.findBuilder(a.unit, a.self, 0); source == a.self {
 				return source
@@ -158,7 +149,7 @@ func (a *unitAttempts) chooseSource() (source NodeID) {
 			source = a.findBuilder(a.unit, 0, 0)
 		}
 		switch {
-		case source != 0 && source != a.self && units.freeCopyCount.Load() > 0:
+		case source != 0 && source != a.self && units.FreeCopyCount.Load() > 0:
 			return source
 		case source != 0 && units.hasFreeWorker() && units.reserveBuild():
 			return a.self
@@ -169,7 +160,7 @@ func (a *unitAttempts) chooseSource() (source NodeID) {
 
 // replacePeer asks another replica for the unit's file. If none has it, this one builds it, unless the leader has given it to another.
 func (a *unitAttempts) replacePeer() {
-	_, _, voters := a.owner.peers.GetNodes()
+	_, _, voters := a.Peers.GetNodes()
 	for _, voter := range voters {
 		if _, isKnown := a.sources[voter]; !isKnown && voter != a.self {
 			a.sources[voter] = false
@@ -186,16 +177,16 @@ func (a *unitAttempts) replacePeer() {
 
 // addAttempt acts on a unit that is overdue after duration.
 func (a *unitAttempts) addAttempt(duration time.Duration) {
-	units, stallDuration := a.owner.indexer.units, getStallDuration(a.unit.bytes)
+	units, stallDuration := a.Capacity, getStallDuration(a.unit.bytes)
 	switch {
 	case a.sources[a.self]:
 		a.pollPeers()
 		// One worker above idle priority makes a build end on a saturated node.
 		if min(duration, units.getTimeSinceLastBuild()-starvationDelay) > stallDuration && !a.hasOverdueJob && !a.isBuiltByPeer.Load() {
 			a.hasOverdueJob = true
-			a.startAttempt(func() (*storedFile, error) { return a.buildUnit(overdueClass, builder.LowPriority) })
+			a.startAttempt(func() (File, error) { return a.buildUnit(builder.LowPriority) })
 		}
-	case !units.hasFreeWorker() || a.owner.isBlocked(claimClass):
+	case !units.hasFreeWorker() || a.Target.IsBlocked():
 	case !a.isBuiltByPeer.Load() && len(a.sources) == 1:
 		// Only one replica takes the unit over, and the slow builder copies it from there.
 		a.requestFile(a.findBuilder(a.unit, a.self, a.lastPeer))
@@ -206,8 +197,8 @@ func (a *unitAttempts) addAttempt(duration time.Duration) {
 
 // pollPeers asks the voters in turn for a unit that this replica is building, since one may have finished it.
 func (a *unitAttempts) pollPeers() {
-	_, _, voters := a.owner.peers.GetNodes()
-	if !a.unit.isShared || len(voters) == 0 || a.copyCount.Load() > 0 || a.owner.indexer.units.freeCopyCount.Load() <= 0 {
+	_, _, voters := a.Peers.GetNodes()
+	if !a.unit.isShared || len(voters) == 0 || a.copyCount.Load() > 0 || a.Capacity.FreeCopyCount.Load() <= 0 {
 		return
 	}
 	if a.pollCount++; voters[a.pollCount%len(voters)] != a.self {
@@ -216,14 +207,14 @@ func (a *unitAttempts) pollPeers() {
 }
 
 func (a *unitAttempts) requestFile(source NodeID) {
-	switch units := a.owner.indexer.units; {
+	switch units := a.Capacity; {
 	case a.sources[source]:
 	case source == a.self:
 		a.unit.isBuiltHere.Store(true)
-		units.buildCount.Add(1)
-		a.startAttempt(func() (*storedFile, error) {
+		units.BuildCount.Add(1)
+		a.startAttempt(func() (File, error) {
 			defer units.endBuild()
-			return a.buildUnit(unitClass, builder.IdlePriority)
+			return a.buildUnit(builder.IdlePriority)
 		})
 	default:
 		a.lastPeer = source
@@ -235,14 +226,14 @@ func (a *unitAttempts) requestFile(source NodeID) {
 func (a *unitAttempts) startCopy(source NodeID, request *pb.CopySegmentsRequest) {
 	request.Unit = a.unit.id.encode()
 	a.copyCount.Add(1)
-	a.startAttempt(func() (*storedFile, error) {
+	a.startAttempt(func() (File, error) {
 		defer a.copyCount.Add(-1)
 		defer a.isBuiltByPeer.Store(false)
-		return a.owner.copyUnit(a.context, source, request, func() { a.isBuiltByPeer.Store(true) })
+		return a.copyUnit(a.context, source, request, func() { a.isBuiltByPeer.Store(true) })
 	})
 }
 
-func (a *unitAttempts) startAttempt(run func() (*storedFile, error)) {
+func (a *unitAttempts) startAttempt(run func() (File, error)) {
 	a.runningCount++
 	go func() {
 		file, err := run()
@@ -251,38 +242,21 @@ func (a *unitAttempts) startAttempt(run func() (*storedFile, error)) {
 }
 
 // buildUnit looks up the unit's current texts, and only then waits for a worker.
-func (a *unitAttempts) buildUnit(class jobClass, priority builder.Priority) (*storedFile, error) {
-	ix := a.owner
-	texts, orgs, err := a.listTexts()
-	if err != nil {
-		return nil, err
-	}
-	return ix.files.createFile(func(path string) (err error) {
-		build := func(worker *builder.Worker) error {
-			return worker.BuildFile(a.context, ix.GetSettings().Scheme, path, texts, orgs)
+func (a *unitAttempts) buildUnit(priority builder.Priority) (File, error) {
+	texts, orgs := a.unit.listTexts()
+	return a.Target.BuildFile(a.context, priority, texts, orgs, func(duration time.Duration) {
+		if priority == builder.IdlePriority {
+			a.Capacity.recordBuild(a.unit.bytes, duration)
 		}
-		if err := ix.indexer.scheduler.runJob(a.context, job{class: class, run: func() {
-			start := time.Now()
-			if err = ix.runWorker(priority, build); err == nil && class == unitClass {
-				ix.indexer.units.recordBuild(a.unit.bytes, time.Since(start))
-			}
-		}}); err != nil {
-			return err
-		}
-		return err
 	})
 }
 
-func (a *unitAttempts) listTexts() (texts *pb.TextList, orgs []*pb.OrgTexts, err error) {
-	var hinted []store.HintedText
+func (u *unit) listTexts() (hinted []store.HintedText, orgs []*pb.OrgTexts) {
 	// Texts may have grown since the plan. A later pass indexes those that do not fit.
-	freeBytes := a.unit.bytes + maxUnitBytes
-	for _, part := range a.unit.parts {
+	freeBytes := u.bytes + maxUnitBytes
+	for _, part := range u.parts {
 		hinted = append(hinted, part.listTexts(&freeBytes)...)
-		orgs = append(orgs, &pb.OrgTexts{Org: part.orgIndex.org.Name, EndIndex: uint32(len(hinted))})
+		orgs = append(orgs, &pb.OrgTexts{Org: part.org.GetCatalog().Name, EndIndex: uint32(len(hinted))})
 	}
-	if texts, err = a.owner.indexer.Store.ListTexts(hinted); err == nil {
-		texts.IsPaging = a.owner.indexer.Pressure.IsPaging()
-	}
-	return texts, orgs, err
+	return hinted, orgs
 }

@@ -1,21 +1,34 @@
-package generation
+package build
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
+// catalogOrg is an organization without an index.
+type catalogOrg struct {
+	Org
+	org *catalog.Org
+}
+
+func (o catalogOrg) GetCatalog() *catalog.Org    { return o.org }
+func (o catalogOrg) GetDocuments() *catalog.View { return o.org.GetView() }
+
 // drawPlannedOrgs gives each text its timestamp as its ordinal.
-func drawPlannedOrgs(random *rand.Rand) []plannedOrg {
-	orgs := make([]plannedOrg, 1+random.IntN(60))
+func drawPlannedOrgs(random *rand.Rand) []PlannedOrg {
+	orgs := make([]PlannedOrg, 1+random.IntN(60))
 	for i := range orgs {
-		orgs[i].orgIndex = &orgIndex{org: &catalog.Org{Hash: random.Uint64()}}
+		orgs[i].org = catalogOrg{org: &catalog.Org{Hash: random.Uint64()}}
 	}
 	sizes, maxTextBytes := rand.NewZipf(random, 1.2, 1, uint64(len(orgs)-1)), uint32(1)<<(10+random.IntN(13))
 	for number := range random.IntN(2000) {
@@ -25,8 +38,8 @@ func drawPlannedOrgs(random *rand.Rand) []plannedOrg {
 	return orgs
 }
 
-func mapOrdinalsToUnits(t *testing.T, units []*unit) map[catalog.Ordinal]unitID {
-	ids := map[catalog.Ordinal]unitID{}
+func mapOrdinalsToUnits(t *testing.T, units []*unit) map[catalog.Ordinal]UnitID {
+	ids := map[catalog.Ordinal]UnitID{}
 	for _, filled := range units {
 		require.Less(t, filled.bytes, int64(maxPieceBytes*3/2))
 		for _, part := range filled.parts {
@@ -61,4 +74,27 @@ func TestEachTextIsInOneUnitAndStaysThereAfterDeletes(t *testing.T) {
 		random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 		require.Equal(t, before, mapOrdinalsToUnits(t, fillUnits(ids, orgs)))
 	}
+}
+
+func TestUnitStaysWithinItsLimitWhenTextsGrow(t *testing.T) {
+	writer, documents := storetest.OpenWriter(t, vfs.NewMem()), catalog.New()
+	putTexts := func(version int64, body string) {
+		for i := range 128 {
+			_, updates := writer.ApplyOperation(storetest.NewPut("org", fmt.Sprint(i), version, body, nil))
+			for _, update := range updates {
+				documents.ApplyUpdate(update)
+			}
+		}
+	}
+	putTexts(1, "short")
+	org := catalogOrg{org: documents.GetOrg("org")}
+	orgs := []PlannedOrg{ListDocuments(org, org.GetDocuments())}
+	units := fillUnits(planUnits(orgs, defaultMinUnitBytes), orgs)
+	require.Len(t, units, 1)
+	const textBytes = 512 << 10
+	putTexts(2, "grown"+strings.Repeat(" ", textBytes))
+
+	texts, _ := units[0].listTexts()
+	require.NotEmpty(t, texts)
+	require.LessOrEqual(t, len(texts), maxUnitBytes/textBytes+1)
 }

@@ -1,4 +1,4 @@
-package generation
+package build
 
 import (
 	"sync"
@@ -27,59 +27,66 @@ const (
 	buildRateDecay = 0.8
 )
 
-// unitCapacity limits the units that the scans of a node have in each stage, and measures how fast the node builds them.
-type unitCapacity struct {
-	scheduler *scheduler
-	// minUnitBytes is a variable for tests.
-	minUnitBytes int64
+// Capacity limits the units that the scans of a node have in each stage, and measures how fast the node builds them.
+type Capacity struct {
+	getWorkerCount func() int
+	// MinUnitBytes is a variable for tests.
+	MinUnitBytes int64
 	slots        *semaphore.Weighted
-	// buildCount is the number of units that have an idle-priority worker or wait for one.
-	buildCount atomic.Int64
-	// freeCopyCount is the number of further files that may be on their way from other nodes.
-	freeCopyCount atomic.Int64
+	// ActiveUnitCount is the number of slots in use.
+	ActiveUnitCount atomic.Int64
+	// BuildCount is the number of units that have an idle-priority worker or wait for one.
+	BuildCount atomic.Int64
+	// FreeCopyCount is the number of further files that may be on their way from other nodes.
+	FreeCopyCount atomic.Int64
 	// released is signaled when a build or a copy ends.
 	released chan struct{}
 
 	mutex                    sync.Mutex
 	builtBytes, buildSeconds float64
 	lastBuildTime            time.Time
+	sendSlots                map[NodeID]*semaphore.Weighted
 }
 
-func newUnitCapacity(s *scheduler, coreCount int) *unitCapacity {
-	c := &unitCapacity{
-		scheduler: s, minUnitBytes: defaultMinUnitBytes,
+// NewCapacity returns the capacity of a node whose scans may run getWorkerCount idle-priority workers.
+func NewCapacity(getWorkerCount func() int, coreCount int) *Capacity {
+	c := &Capacity{
+		getWorkerCount: getWorkerCount, sendSlots: map[NodeID]*semaphore.Weighted{}, MinUnitBytes: defaultMinUnitBytes,
 		slots: semaphore.NewWeighted(int64(unitsPerCore * (coreCount + 1))), released: make(chan struct{}, 1),
 	}
-	c.freeCopyCount.Store(int64(copiesPerCore * (coreCount + 1)))
+	c.FreeCopyCount.Store(int64(copiesPerCore * (coreCount + 1)))
 	return c
 }
 
+// GetClaimLimit returns how many units are claimed ahead of workerCount busy workers.
+func GetClaimLimit(workerCount int) int { return workerCount/4 + 1 }
+
 // reserveBuild reports whether a worker will soon need another unit. If so, the caller must call endBuild.
-func (c *unitCapacity) reserveBuild() bool {
-	workerCount := c.scheduler.getLimit(unitClass)
-	for count := c.buildCount.Load(); count < int64(workerCount+getClaimLimit(workerCount)); count = c.buildCount.Load() {
-		if c.buildCount.CompareAndSwap(count, count+1) {
+func (c *Capacity) reserveBuild() bool {
+	workerCount := c.getWorkerCount()
+	for count := c.BuildCount.Load(); count < int64(workerCount+GetClaimLimit(workerCount)); count = c.BuildCount.Load() {
+		if c.BuildCount.CompareAndSwap(count, count+1) {
 			return true
 		}
 	}
 	return false
 }
 
-func (c *unitCapacity) hasFreeWorker() bool {
-	return c.buildCount.Load() < int64(c.scheduler.getLimit(unitClass))
+func (c *Capacity) hasFreeWorker() bool {
+	return c.BuildCount.Load() < int64(c.getWorkerCount())
 }
 
-func (c *unitCapacity) endBuild() {
-	c.buildCount.Add(-1)
+func (c *Capacity) endBuild() {
+	c.BuildCount.Add(-1)
 	c.signalRelease()
 }
 
-func (c *unitCapacity) endCopy() {
-	c.freeCopyCount.Add(1)
+func (c *Capacity) endCopy() {
+	c.FreeCopyCount.Add(1)
 	c.signalRelease()
 }
 
-func (c *unitCapacity) signalRelease() {
+func (c *Capacity) signalRelease() {
 	select {
 	case c.released <- struct{}{}:
 	default:
@@ -87,7 +94,7 @@ func (c *unitCapacity) signalRelease() {
 }
 
 // waitForCapacity returns when a build or a copy has ended, or after claimPollInterval.
-func (c *unitCapacity) waitForCapacity() {
+func (c *Capacity) waitForCapacity() {
 	select {
 	case <-c.released:
 	case <-time.After(claimPollInterval):
@@ -95,20 +102,20 @@ func (c *unitCapacity) waitForCapacity() {
 }
 
 // recordBuild notes that an idle-priority worker has needed duration for a unit.
-func (c *unitCapacity) recordBuild(unitBytes int64, duration time.Duration) {
+func (c *Capacity) recordBuild(unitBytes int64, duration time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.builtBytes, c.buildSeconds = buildRateDecay*c.builtBytes+float64(unitBytes), buildRateDecay*c.buildSeconds+duration.Seconds()
 	c.lastBuildTime = time.Now()
 }
 
-func (c *unitCapacity) getTimeSinceLastBuild() time.Duration {
+func (c *Capacity) getTimeSinceLastBuild() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return time.Since(c.lastBuildTime)
 }
 
-func (c *unitCapacity) getOverdueDuration(unitBytes int64) time.Duration {
+func (c *Capacity) getOverdueDuration(unitBytes int64) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.builtBytes == 0 {
