@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"context"
 	"errors"
 	"io"
 	"sync"
@@ -75,20 +76,31 @@ func (w *deferredWrites) insertIfWritten(key []byte) error {
 	return nil
 }
 
+// NewBatch returns a batch for CommitBatch.
+func (d *DB) NewBatch() *pebble.Batch { return d.database.NewBatch() }
+
+// NewIndexedBatch returns a batch for CommitBatch, which can be read through WrapReader.
+func (d *DB) NewIndexedBatch() *pebble.Batch { return d.database.NewIndexedBatch() }
+
 // CommitBatch makes batch visible to all later reads. It does not sync. pebble.Batch.Commit would overtake the deferred writes.
 func (d *DB) CommitBatch(batch *pebble.Batch) error {
-	if isDeferred, err := d.deferred.addBatch(d.DB, batch); isDeferred || err != nil {
+	if isDeferred, err := d.deferred.addBatch(d.database, batch); isDeferred || err != nil {
 		return err
 	}
 	return batch.Commit(pebble.NoSync)
 }
 
 // Get includes the deferred writes.
-func (d *DB) Get(key []byte) ([]byte, io.Closer, error) { return d.WrapReader(d.DB).Get(key) }
+func (d *DB) Get(key []byte) ([]byte, io.Closer, error) { return d.WrapReader(d.database).Get(key) }
 
 // NewIter includes the deferred writes.
 func (d *DB) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
-	return d.WrapReader(d.DB).NewIter(options)
+	return d.WrapReader(d.database).NewIter(options)
+}
+
+// NewIterWithContext includes the deferred writes.
+func (d *DB) NewIterWithContext(ctx context.Context, options *pebble.IterOptions) (*pebble.Iterator, error) {
+	return d.WrapReader(d.database).NewIterWithContext(ctx, options)
 }
 
 // NewSnapshot includes the deferred writes.
@@ -96,17 +108,17 @@ func (d *DB) NewSnapshot() *pebble.Snapshot {
 	if err := d.deferred.insertAll(); err != nil {
 		d.ReportFailure(err)
 	}
-	return d.DB.NewSnapshot()
+	return d.database.NewSnapshot()
 }
 
 // Set follows the deferred writes.
 func (d *DB) Set(key, value []byte, options *pebble.WriteOptions) error {
-	return errors.Join(d.deferred.insertAll(), d.DB.Set(key, value, options))
+	return errors.Join(d.deferred.insertAll(), d.database.Set(key, value, options))
 }
 
 // Delete follows the deferred writes.
 func (d *DB) Delete(key []byte, options *pebble.WriteOptions) error {
-	return errors.Join(d.deferred.insertAll(), d.DB.Delete(key, options))
+	return errors.Join(d.deferred.insertAll(), d.database.Delete(key, options))
 }
 
 // CurrentReader includes the deferred writes.
@@ -130,8 +142,13 @@ func (r CurrentReader) Get(key []byte) ([]byte, io.Closer, error) {
 
 // NewIter implements pebble.Reader.
 func (r CurrentReader) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	return r.NewIterWithContext(context.Background(), options)
+}
+
+// NewIterWithContext implements pebble.Reader.
+func (r CurrentReader) NewIterWithContext(ctx context.Context, options *pebble.IterOptions) (*pebble.Iterator, error) {
 	if err := r.deferred.insertAll(); err != nil {
 		return nil, err
 	}
-	return r.Reader.NewIter(options)
+	return r.Reader.NewIterWithContext(ctx, options)
 }

@@ -100,7 +100,7 @@ func TestWritesAreNotDeferredWhileTheyCouldStall(t *testing.T) {
 	commitKey := func(key string) (isDeferred bool) {
 		batch := d.NewBatch()
 		require.NoError(t, errors.Join(batch.Set([]byte(key), []byte(key), nil), d.CommitBatch(batch), batch.Close()))
-		return readString(t, d.DB, key) == ""
+		return readString(t, d.database, key) == ""
 	}
 	require.NoError(t, d.Set([]byte("flushed"), nil, pebble.NoSync))
 	require.True(t, commitKey("before"))
@@ -110,9 +110,9 @@ func TestWritesAreNotDeferredWhileTheyCouldStall(t *testing.T) {
 	}
 	manifestMutex.Lock()
 	defer manifestMutex.Unlock()
-	_, err := d.AsyncFlush()
+	_, err := d.database.AsyncFlush()
 	require.NoError(t, err)
 	<-manifestWrites
 	require.False(t, commitKey("during"))
-	require.Equal(t, "before", readString(t, d.DB, "before"))
+	require.Equal(t, "before", readString(t, d.database, "before"))
 }

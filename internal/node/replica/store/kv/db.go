@@ -56,7 +56,8 @@ type Config struct {
 
 // DB is a Pebble database without a write-ahead log.
 type DB struct {
-	*pebble.DB
+	// database is not embedded, since its methods would overtake the deferred writes.
+	database         *pebble.DB
 	config           Config
 	filesystem       filesystem
 	failure          failure
@@ -74,7 +75,7 @@ func Open(config Config) (*DB, error) {
 	d.deferred.keyHashes = map[uint64]struct{}{}
 	err := removeOptionsFiles(config.FS, config.Directory)
 	if err == nil {
-		d.DB, err = pebble.Open(config.Directory, d.buildOptions())
+		d.database, err = pebble.Open(config.Directory, d.buildOptions())
 	}
 	if err == nil {
 		return d, nil
@@ -160,14 +161,19 @@ func (d *DB) ReportFailure(err error) { d.failure.report(err) }
 
 // MeasureTables returns the size of the tables and memtables. It blocks while a write to the manifest waits for disk space.
 func (d *DB) MeasureTables() uint64 {
-	metrics := d.Metrics()
+	metrics := d.database.Metrics()
 	return uint64(metrics.Total().TablesSize) + metrics.MemTable.Size
+}
+
+// EstimateDiskUsage returns the size of the tables' blocks from start to end. It counts no unflushed write.
+func (d *DB) EstimateDiskUsage(start, end []byte) (uint64, error) {
+	return d.database.EstimateDiskUsage(start, end)
 }
 
 // Close closes the database. Batches since the last Sync may be lost.
 func (d *DB) Close() error {
 	d.filesystem.removals.StopRetries()
-	return errors.Join(d.DB.Close(), d.syncs.closeMarker())
+	return errors.Join(d.database.Close(), d.syncs.closeMarker())
 }
 
 // logger adapts slog to Pebble.

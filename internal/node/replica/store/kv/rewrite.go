@@ -32,8 +32,8 @@ func (d *DB) CompactTables(ctx context.Context) error {
 	spans, err := d.divideTables(spanBytes)
 	for ; err == nil && len(spans) > 0; spans = spans[1:] {
 		span := spans[0]
-		if err = errors.Join(d.RangeKeyDelete(span.Start, span.End, pebble.NoSync), d.FlushUnlessCanceled(ctx)); err == nil {
-			err = d.Compact(ctx, span.Start, span.End, false)
+		if err = errors.Join(d.database.RangeKeyDelete(span.Start, span.End, pebble.NoSync), d.FlushUnlessCanceled(ctx)); err == nil {
+			err = d.database.Compact(ctx, span.Start, span.End, false)
 		}
 	}
 	return err
@@ -54,7 +54,7 @@ func (d *DB) ReplaceManifests(ctx context.Context) error {
 
 // divideTables returns spans that cover all keys. The tables that start in one have about spanBytes.
 func (d *DB) divideTables(spanBytes uint64) ([]pebble.KeyRange, error) {
-	levels, err := d.SSTables()
+	levels, err := d.database.SSTables()
 	tables := slices.Concat(levels...)
 	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
 	spans := []pebble.KeyRange{{Start: []byte{0}, End: []byte{0xff}}}

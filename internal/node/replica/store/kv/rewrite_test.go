@@ -43,11 +43,11 @@ func checkTableScrub(t *testing.T, availableBytes uint64) {
 		hasExceededSpace.CompareAndSwap(false, outputBytes > availableBytes)
 	}
 	var err error
-	d.DB, err = pebble.Open("store", options)
+	d.database, err = pebble.Open("store", options)
 	require.NoError(t, err)
-	defer func() { require.NoError(t, d.DB.Close()) }()
+	defer func() { require.NoError(t, d.database.Close()) }()
 	countStoredEntries := func() (entryCount uint64) {
-		levels, err := d.SSTables(pebble.WithProperties())
+		levels, err := d.database.SSTables(pebble.WithProperties())
 		require.NoError(t, err)
 		for _, table := range slices.Concat(levels...) {
 			entryCount += table.Properties.NumEntries + table.Properties.NumRangeKeyDels
@@ -63,7 +63,7 @@ func checkTableScrub(t *testing.T, availableBytes uint64) {
 	}
 	snapshot := d.NewSnapshot()
 	require.NoError(t, errors.Join(d.Delete([]byte{'d', keyCount / 2}, pebble.NoSync),
-		d.Compact(t.Context(), []byte{0}, []byte{0xff}, false), snapshot.Close()))
+		d.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false), snapshot.Close()))
 	require.EqualValues(t, keyCount+1, countStoredEntries())
 	hasExceededSpace.Store(false)
 	require.NoError(t, d.CompactTables(t.Context()))

@@ -100,7 +100,7 @@ func (d *DB) FlushUnlessCanceled(ctx context.Context) error {
 	}
 	d.flushWaiterCount.Add(1)
 	defer d.flushWaiterCount.Add(-1)
-	flushed, err := d.AsyncFlush()
+	flushed, err := d.database.AsyncFlush()
 	if err != nil {
 		return err
 	}

@@ -85,7 +85,7 @@ func (d *DB) FindTableDamage(ctx context.Context, spans []pebble.KeyRange) error
 }
 
 func (d *DB) readTables(ctx context.Context, waitForBudget func(byteCount int) error, read func(path string, reader *sstable.Reader) error, filters ...pebble.SSTablesOption) error {
-	levels, err := d.SSTables(filters...)
+	levels, err := d.database.SSTables(filters...)
 	if err != nil {
 		return err
 	}
