@@ -7,6 +7,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/leadership"
+	"github.com/genswitch/genswitch/internal/node/changelog/raftnode"
 	"github.com/genswitch/genswitch/internal/node/changelog/readround"
 )
 
@@ -34,10 +35,10 @@ func (m *messageExchange) deliverMessage(message *raftpb.Message) {
 	recipient, messageType := memberID(message.GetTo()), message.GetType()
 	switch {
 	case recipient == g.memberID:
-		g.stepRaft(message)
+		g.node.StepMessage(message)
 		return
-	case recipient == 0 || g.isDetached() || messageType == raftpb.MsgHeartbeatResp && len(message.GetContext()) > 0:
-		return // See commitThrough.
+	case g.isDetached() || raftnode.IsResponseToForgedMessage(message):
+		return
 	case g.digests.isOutvoted || g.state.HasConflict:
 		return
 	case messageType == raftpb.MsgSnap:
@@ -216,7 +217,7 @@ func (m *messageExchange) receiveProtocolMessage(sender memberID, body *pb.RaftP
 	default:
 		return // No peer sends the other types in a batch.
 	}
-	g.stepRaft(convertToRaftMessage(sender, g.memberID, body))
+	g.node.StepMessage(convertToRaftMessage(sender, g.memberID, body))
 }
 
 func convertFromRaftMessage(message *raftpb.Message) *pb.RaftProtocolMessage {
@@ -233,16 +234,21 @@ func convertFromRaftMessage(message *raftpb.Message) *pb.RaftProtocolMessage {
 
 // convertToRaftMessage returns a message that points into body.
 func convertToRaftMessage(sender, recipient memberID, body *pb.RaftProtocolMessage) *raftpb.Message {
-	message := &raftpb.Message{
+	return &raftpb.Message{
 		Type: (*raftpb.MessageType)(&body.Type), From: new(uint64(sender)), To: new(uint64(recipient)),
 		Term: &body.Term, LogTerm: &body.LogTerm, Index: &body.Index, Commit: &body.Commit,
 		Reject: &body.Reject, RejectHint: &body.RejectHint, Context: body.Context,
-		Entries: make([]*raftpb.Entry, len(body.Entries)),
+		Entries: convertToRaftEntries(body.Entries),
 	}
-	for i, entry := range body.Entries {
-		message.Entries[i] = &raftpb.Entry{Type: (*raftpb.EntryType)(&entry.Type), Term: &entry.Term, Index: &entry.Index, Data: entry.Data}
+}
+
+// convertToRaftEntries returns entries that point into sources.
+func convertToRaftEntries(sources []*pb.RaftEntry) []*raftpb.Entry {
+	entries := make([]*raftpb.Entry, len(sources))
+	for i, source := range sources {
+		entries[i] = &raftpb.Entry{Type: (*raftpb.EntryType)(&source.Type), Term: &source.Term, Index: &source.Index, Data: source.Data}
 	}
-	return message
+	return entries
 }
 
 func isAppendWithEntries(message *pb.RaftMessage) bool {

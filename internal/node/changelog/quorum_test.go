@@ -20,7 +20,7 @@ import (
 // listAppendedMemberships returns the memberships among the entries of message.
 func listAppendedMemberships(message *pb.RaftMessage) (memberships []*pb.RaftMembership) {
 	if body := message.GetProtocol(); body != nil {
-		for _, entry := range convertToRaftMessage(0, 0, body).Entries {
+		for _, entry := range convertToRaftEntries(body.GetEntries()) {
 			if entry.GetType() == raftpb.EntryConfChangeV2 {
 				memberships = append(memberships, decodeMembershipChange(entry))
 			}

@@ -62,7 +62,7 @@ func (g *Group) getMissingCommitIndex() uint64 {
 // a snapshot that ends within its log. Only a follower accepts a commit index, so the leader steps down for it.
 func (g *Group) commitMissingEntry(follower memberID, index uint64) {
 	if g.isLeader() && index > g.state.CommitIndex && index <= g.state.LastIndex && g.tick-g.roleChangeTick > g.timing.ElectionTicks {
-		g.leadership.stepDown(follower)
+		g.node.StepDown(follower, g.state.Term)
 		g.processReady()
 		g.commitThrough(index)
 	}
@@ -79,7 +79,7 @@ func (r *redaction) redactEntry(entry *raftpb.Entry) *raftpb.Entry {
 // recordRemoval takes the committed membership that has removed this replica, to which no leader sends anything.
 func (g *Group) recordRemoval(membership *pb.RaftMembership) {
 	if g.redaction.leaderCommitIndex = membership.GetIndex(); membership.GetTerm() > g.state.Term {
-		g.stepRaft(convertToRaftMessage(0, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgHeartbeat), Term: membership.Term, Context: []byte("local")}))
+		g.node.AdoptTerm(membership.Term)
 	}
 }
 

@@ -228,7 +228,7 @@ func (s *snapshotTransfers) receiveSnapshot(header *pb.RaftSnapshotHeader, readC
 			g.host.learnIncarnations(header.Membership.GetIncarnations()...)
 			message := convertToRaftMessage(sender, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgSnap), Term: header.LeaderTerm})
 			message.Snapshot = newRaftSnapshot(history.Commit, header.Membership)
-			g.stepRaft(message)
+			g.node.StepMessage(message)
 			g.processReady()
 		}
 		if !snapshot.isAccepted {
