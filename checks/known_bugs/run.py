@@ -5,6 +5,7 @@ import argparse
 import concurrent.futures
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -26,8 +27,7 @@ CORES_PER_CASE, CORES_PER_TIMED_CASE = 2, 10
 # Half of the concurrent cases start only while this share of the cores' time is idle. On a VM, steal time is not idle.
 MIN_IDLE_SHARE, MIN_TIMED_IDLE_SHARE = 0.35, 0.7
 IDLE_SAMPLE_SECONDS = 0.15
-# Above this share of steal time in the non-idle CPU time, a failed case with measures_speed has measured the host.
-MAX_STEAL_SHARE = 0.2
+MAX_ATTEMPT_COUNT = 3
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")  # The columns of /proc/stat.
 
 
@@ -40,7 +40,7 @@ class Outcome(StrEnum):
 class Verdict(StrEnum):
     EXPECTED = "as expected"
     UNEXPECTED = "UNEXPECTED"
-    INCONCLUSIVE = "inconclusive"
+    INCONCLUSIVE = "INCONCLUSIVE"
     SKIPPED = "skipped"
 
 
@@ -54,7 +54,13 @@ class Case:
     depends_on_timing: bool = False
     measures_speed: bool = False
     programs: list[str] = field(default_factory=list)
+    go_tests: list[str] = field(default_factory=list)
     only_by_name: str = ""
+
+    def choose_suite(self, go_test_names: set[str]) -> str:
+        """A script returns to the suite "run" if one of its Go tests has been deleted or renamed."""
+        is_duplicate = self.is_fixed and self.go_tests and go_test_names.issuperset(self.go_tests)
+        return "full" if is_duplicate or self.measures_speed or self.only_by_name else "run"
 
     def find_skip_reason(self, is_named: bool) -> str:
         if self.only_by_name and not is_named:
@@ -74,6 +80,10 @@ def load_cases() -> dict[str, Case]:
     if differing_names := {case.name for case in cases.values() if case.is_fixed == (f"`{case.name}`" in readme)}:
         sys.exit(f"cases.toml and the known issues of README.md differ in {sorted(differing_names)}")
     return cases
+
+
+def list_go_tests() -> set[str]:
+    return {name for path in SOURCE_DIRECTORY.rglob("*_test.go") for name in re.findall(r"(?m)^func (Test\w+)", path.read_text())}
 
 
 def build_binaries(directory: Path) -> dict[str, str]:
@@ -134,8 +144,8 @@ class Runner:
             os.killpg(process.pid, signal_number)
         return {0: Outcome.PASSED, 1: Outcome.FAILED}.get(process.wait(), Outcome.MISSED)
 
-    def run_case(self, case: Case, is_last_attempt: bool) -> Verdict:
-        """A script that misses its trigger, or an open bug that does not show, is inconclusive. So is a speed that is measured under steal time."""
+    def run_case(self, case: Case) -> Verdict:
+        """A script that misses its trigger, or an open bug that does not show, is inconclusive."""
         if reason := case.find_skip_reason(self.is_named):
             print(f"{case.name}: skipped, since {reason}", flush=True)
             return Verdict.SKIPPED
@@ -144,17 +154,13 @@ class Runner:
         steal_share = measure_steal_share(start_ticks)
         if outcome == expected:
             verdict = Verdict.EXPECTED
-        elif case.measures_speed and steal_share > MAX_STEAL_SHARE:
-            verdict = Verdict.INCONCLUSIVE
-        elif outcome != Outcome.FAILED and (not is_last_attempt or case.depends_on_timing):
-            verdict = Verdict.INCONCLUSIVE
         else:
-            verdict = Verdict.UNEXPECTED
+            verdict = Verdict.UNEXPECTED if outcome == Outcome.FAILED else Verdict.INCONCLUSIVE
         log_tail = "" if verdict == Verdict.EXPECTED else "\n" + log_path.read_text(errors="replace")[-2000:]
         print(f"{case.name} ({time.monotonic() - start_time:.0f} s, {steal_share:.0%} steal time): {outcome}, {verdict}{log_tail}", flush=True)
         return verdict
 
-    def run_cases(self, cases: list[Case], cores_per_case: int, min_idle_share: float, is_last_attempt: bool) -> dict[str, Verdict]:
+    def run_cases(self, cases: list[Case], cores_per_case: int, min_idle_share: float) -> dict[str, Verdict]:
         max_running_count = max(1, len(os.sched_getaffinity(0)) // cores_per_case)
         futures: dict[str, concurrent.futures.Future[Verdict]] = {}
 
@@ -166,7 +172,7 @@ class Runner:
         with concurrent.futures.ThreadPoolExecutor(max_running_count) as executor:
             for case in cases:
                 wait_for_capacity()
-                futures[case.name] = executor.submit(self.run_case, case, is_last_attempt)
+                futures[case.name] = executor.submit(self.run_case, case)
         return {name: future.result() for name, future in futures.items()}
 
 
@@ -174,24 +180,28 @@ def main() -> int:
     all_cases = load_cases()
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="cases of cases.toml; default: all")
+    parser.add_argument("--suite", choices=["run", "full"], help="only the cases of .ci/run, or those that .ci/full adds")
     parser.add_argument("--control", action="store_true", help="leave each trigger out, and expect a pass")
     arguments = parser.parse_args()
     if unknown_names := set(arguments.names) - set(all_cases):
         parser.error(f"cases.toml lacks {sorted(unknown_names)}")
-    cases = [all_cases[name] for name in arguments.names or all_cases]
+    go_test_names = list_go_tests()
+    cases = [all_cases[name] for name in arguments.names or all_cases if arguments.suite in (None, all_cases[name].choose_suite(go_test_names))]
     with tempfile.TemporaryDirectory(prefix="genswitch-known-bugs-") as directory_name:
         directory = Path(directory_name)
         directory.chmod(0o755)  # PostgreSQL and OpenSearch run as another user.
         environment = os.environ | build_binaries(directory) | {"GENSWITCH_SOURCE": str(SOURCE_DIRECTORY), "PYTHONDONTWRITEBYTECODE": "1"}
         runner = Runner(directory, environment, arguments.control, bool(arguments.names))
-        timed_cases = [case for case in cases if case.is_fixed and case.depends_on_timing]
-        verdicts = runner.run_cases([case for case in cases if case not in timed_cases], CORES_PER_CASE, MIN_IDLE_SHARE, is_last_attempt=False)
-        repeated_cases = [case for case in cases if verdicts.get(case.name) == Verdict.INCONCLUSIVE and not case.depends_on_timing]
-        verdicts |= runner.run_cases(timed_cases + repeated_cases, CORES_PER_TIMED_CASE, MIN_TIMED_IDLE_SHARE, is_last_attempt=True)
+        timed_cases = [case for case in cases if case.depends_on_timing and case.choose_suite(go_test_names) == "full"]
+        verdicts = runner.run_cases([case for case in cases if case not in timed_cases], CORES_PER_CASE, MIN_IDLE_SHARE)
+        verdicts |= runner.run_cases(timed_cases, CORES_PER_TIMED_CASE, MIN_TIMED_IDLE_SHARE)
+        for _ in range(MAX_ATTEMPT_COUNT - 1):
+            repeated_cases = [case for case in cases if verdicts[case.name] == Verdict.INCONCLUSIVE]
+            verdicts |= runner.run_cases(repeated_cases, CORES_PER_TIMED_CASE, MIN_TIMED_IDLE_SHARE)
     print(", ".join(f"{count} {verdict}" for verdict, count in Counter(verdicts.values()).items()))
-    if unexpected_names := [name for name, verdict in verdicts.items() if verdict == Verdict.UNEXPECTED]:
-        print(f"--- FAIL: {' '.join(unexpected_names)}")
-    return int(bool(unexpected_names))
+    if failed_names := [name for name, verdict in verdicts.items() if verdict in (Verdict.UNEXPECTED, Verdict.INCONCLUSIVE)]:
+        print(f"--- FAIL: checks/known_bugs/run.py {' '.join(failed_names)}")
+    return int(bool(failed_names))
 
 
 if __name__ == "__main__":
