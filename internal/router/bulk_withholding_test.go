@@ -1,7 +1,6 @@
 package router
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -18,7 +18,7 @@ import (
 func answerWithheldLines(request *pb.WriteRequest) (*pb.WriteResponse, error) {
 	reply := acknowledgeWrite(request)
 	for i, operation := range request.Operations {
-		if operation.IsWithheld || operation.RequiresStoredValue || operation.IsInvalid {
+		if operation.IsWithheld || operation.RequiresStoredValue {
 			reply.Results[i] = &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_WITHHELD, IsClosed: true}
 		}
 	}
@@ -76,37 +76,32 @@ func TestRequestGets503IfAWithheldRevocationIsRefused(t *testing.T) {
 	f.expectProblem("POST /v1/bulk", strings.NewReader(formatBulkLine("put", 0)+formatBulkLine("set_acl", 2)), http.StatusServiceUnavailable, "repeat the whole request")
 }
 
-func TestRefusedMarkInALaterWindowFailsTheWholeRequest(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, &fakeNode{})
-	for _, name := range []string{"refused", `r\u0065fused`} {
-		body := strings.Repeat(unrelatedInvalidLine, maxWindowLines) + `{"op":"set_acl","org":"o","id":"d","` + name + `":true}`
-		f.expectProblem("POST /v1/bulk", strings.NewReader(body), http.StatusBadRequest, "upgrade genswitch import")
-	}
+func TestSenderThatPredatesWithholdingIsRefusedBeforeAnyWrite(t *testing.T) {
+	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) {
+		t.Errorf("the router wrote %v", request)
+		return acknowledgeWrite(request), nil
+	}})
+	const awaitingLine = `{"op":"set_acl","org":"o","id":"d","version":2,"refused_edits":[{"version":2,"content_hash":"1"}]}`
+	f.expectProblem("POST /v1/bulk", strings.NewReader(formatBulkLine("put", 1)+awaitingLine), http.StatusBadRequest, api.WithholdingHeader)
+
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.url+"/v1/bulk", strings.NewReader(formatBulkLine("put", 1)))
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+f.token)
+	response, err := (&http.Transport{DisableCompression: true, DisableKeepAlives: true}).RoundTrip(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusBadRequest, response.StatusCode, "the earlier Go client")
 }
 
-func TestSendersOfTheEarlierRuleAreProtected(t *testing.T) {
+func TestWithheldEditsHaveGrantAwaits(t *testing.T) {
 	f := startFixture(t, &fakeNode{onWrite: answerWithheldLines})
-	f.expectProblem("POST /v1/bulk", strings.NewReader(`{"op":"set_acl","org":"o","id":"d","deny":["3f"],"refused":true}`), http.StatusBadRequest, "upgrade genswitch import")
 	body := formatBulkLine("put", 0) + formatBulkLine("put", 2) +
-		`{"op":"set_acl","org":"o","id":"d","version":2,"refused_edits":[{"version":2,"content_hash":"1","line_hash":"7"}]}
+		`{"op":"set_acl","org":"o","id":"d","version":2,"refused_edits":[{"version":2,"content_hash":"1"}]}
 {"op":"add_member","org":"o","group":"g","principal":"user:","version":1}
 {"op":"put","org":"o","id":"e","version":1}
 {"op":"put","org":"","id":"e","version":1}
 {"op":"put","org":"other","id":"cut-\ud83d","version":1}
 {"op":"put","org":"other","id":"e","version":1}`
-	for isEarlierClient, expected := range map[bool]string{true: "1:400 2:400 3:429 4:400 5:200 6:400 7:400 8:200", false: "1:400 2:424 3:429 4:400 5:424 6:400 7:400 8:424"} {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.url+"/v1/bulk", strings.NewReader(body))
-		require.NoError(t, err)
-		request.Header.Set("Authorization", "Bearer "+f.token)
-		response, err := (&http.Transport{DisableCompression: isEarlierClient, DisableKeepAlives: true}).RoundTrip(request)
-		require.NoError(t, err)
-		var reply client.BulkResponse
-		require.NoError(t, json.NewDecoder(response.Body).Decode(&reply))
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, expected, summarizeItems(reply.Items))
-		require.Equal(t, !isEarlierClient, reply.Items[1].GrantAwaits != nil)
-	}
 	reply, err := f.client.WriteBulkLines(t.Context(), []byte(body+"\n"+`{"op":"set_attributes","org":"o","id":"d","version":3,"epoch":1,"attributes":{}}`))
 	require.NoError(t, err)
 	require.Equal(t, "1:400 2:424 3:424 4:400 5:424 6:400 7:400 8:424 9:424", summarizeItems(reply.Items))

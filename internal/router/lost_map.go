@@ -7,7 +7,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	clusterversion "github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 // committedMapTimeout bounds waitForCommittedChange, which needs one round trip to any member of the control group.
@@ -51,15 +50,4 @@ func (s *server) waitForCommittedChange(ctx context.Context, hasChange func(*pb.
 		}
 	}
 	return nil
-}
-
-// fetchClusterVersion returns the cluster version that the control group has committed, and gives the watcher a map with it.
-// It returns that of the watcher's map if the control group does not answer within committedMapTimeout.
-func (s *server) fetchClusterVersion(ctx context.Context) clusterversion.Version {
-	ctx, cancel := context.WithTimeout(ctx, committedMapTimeout)
-	defer cancel()
-	if reply, err := callControl(ctx, s, pb.ControlClient.GetSequence, &pb.GetSequenceRequest{}); err == nil {
-		_ = s.waitForCommittedChange(ctx, func(m *pb.ClusterMap) bool { return m.Version >= reply.MapVersion }) // A failure leaves the earlier map.
-	}
-	return clusterversion.GetVersion(s.watcher.GetMap().Configuration)
 }

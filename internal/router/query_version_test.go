@@ -7,16 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/router/cursor"
 )
 
 func (f *fixture) finalizeUpgrade() {
 	finalized := f.server.watcher.GetMap().Encoded.CloneVT()
-	finalized.Version, finalized.Configuration.ClusterVersion = finalized.Version+1, 2
+	finalized.Version, finalized.Configuration.ClusterVersion = finalized.Version+1, 3
 	require.NoError(f.t, f.server.watcher.OfferMap(finalized))
 }
 
@@ -38,39 +36,14 @@ func TestCursorKeepsTheQueryVersionOfItsFirstPage(t *testing.T) {
 		})
 		return page.NextCursor
 	}
-	earlierCursor := requireVersion("", 1)
+	earlierCursor := requireVersion("", 2)
 	f.finalizeUpgrade()
-	requireVersion(earlierCursor, 1)
-	requireVersion(requireVersion("", 2), 2)
+	requireVersion(earlierCursor, 2)
+	requireVersion(requireVersion("", 3), 3)
 }
 
-func TestRefusedSearchIsRepeatedAtVersion2UnlessItHasACursor(t *testing.T) {
-	var f *fixture
-	m := newSearchModel()
-	m.onSearch = func(request *fakeSearch) (*pb.SearchResponse, error) {
-		if request.QueryVersion < 2 {
-			f.finalizeUpgrade()
-			return nil, apierror.New(apierror.UpgradeBlocked, "version 1 is refused")
-		}
-		return m.answerSearch(request)
-	}
-	started := startFixture(t, &m.fakeNode)
-	m.runLocked(func() { f = started })
-	query := splitQuery
-	page, err := f.client.Search(t.Context(), splitOrg, query)
-	require.NoError(t, err)
-	query.Cursor = page.NextCursor
-	require.NotEmpty(t, query.Cursor)
-	_, err = f.client.Search(t.Context(), splitOrg, query)
-	require.NoError(t, err, "the cursor must have version 2")
-
-	text, err := f.server.pager.Codec.EncodeCursor(splitOrg, "q", cursor.Position{GenerationID: 1, Statistics: &pb.Statistics{}})
-	require.NoError(t, err)
-	f.expectProblem("POST /v1/orgs/"+splitOrg+"/search", strings.NewReader(fmt.Sprintf(`{"query":"q","user":"u","cursor":%q}`, text)), 503, "version 1 is refused")
-}
-
-// Nodes omit the recency boost for a scope without its attribute, from version 2 on.
-func TestEverySearchOfATokenHasItsScopeAndVersion2(t *testing.T) {
+// Nodes omit the recency boost for a scope without its attribute.
+func TestEverySearchOfATokenHasItsScope(t *testing.T) {
 	var scopes [][]string
 	node := &fakeNode{
 		partitionCount: 1,
@@ -84,7 +57,7 @@ func TestEverySearchOfATokenHasItsScopeAndVersion2(t *testing.T) {
 	}
 	f := startFixture(t, node)
 	f.useClaims(&pb.TokenClaims{Role: pb.Role_ROLE_SEARCH, Orgs: []string{"o"}, User: "u", Attributes: []string{"status"}})
-	text, err := f.server.pager.Codec.EncodeCursor("o", "q", cursor.Position{GenerationID: 1, Statistics: &pb.Statistics{Expansion: &pb.Expansion{RecencyTime: 1}}})
+	text, err := f.server.pager.Codec.EncodeCursor("o", "q", cursor.Position{GenerationID: 1, Statistics: &pb.Statistics{Expansion: &pb.Expansion{RecencyTime: 1}}, QueryVersion: 2})
 	require.NoError(t, err)
 	nextPage := fmt.Sprintf(`{"query":"q","cursor":%q}`, text)
 	for target, body := range map[string]string{"POST /v1/orgs/o/search": nextPage, "POST /v1/orgs/o/documents/d/similar": "{}"} {
@@ -92,17 +65,13 @@ func TestEverySearchOfATokenHasItsScopeAndVersion2(t *testing.T) {
 		require.Equal(t, 200, reply.StatusCode, text)
 	}
 	node.runLocked(func() { require.Equal(t, [][]string{{"status"}, {"status"}}, scopes) })
-	f.finalizeUpgrade()
-	f.expectProblem("POST /v1/orgs/o/search", strings.NewReader(nextPage), 410, "before an upgrade")
+}
 
-	for name, expectedStatus := range map[string]int{"status": 200, "updated": 410} {
-		next := f.server.watcher.GetMap().Encoded.CloneVT()
-		next.Version++
-		scheme := fmt.Appendf(nil, `%s,"overrides":[{"orgs":["o"],"scorer":{"type":"bm25","recency":{"attribute":%q}}}]}`,
-			strings.TrimSuffix(analysis.InitialSchemeJSON, "}"), name)
-		next.Configuration.Generations = []*pb.Generation{{Id: 1, Name: "g1", Scheme: scheme}}
-		require.NoError(t, f.server.watcher.OfferMap(next))
-		reply, text := f.sendRequest("POST /v1/orgs/o/search", strings.NewReader(nextPage))
-		require.Equal(t, expectedStatus, reply.StatusCode, "recency of %s: %s", name, text)
+func TestCursorOfVersion1IsRefused(t *testing.T) {
+	f := startFixture(t, &fakeNode{})
+	for _, queryVersion := range []uint32{0, 1} {
+		text, err := f.server.pager.Codec.EncodeCursor("o", "q", cursor.Position{GenerationID: 1, Statistics: &pb.Statistics{}, QueryVersion: queryVersion})
+		require.NoError(t, err)
+		f.expectProblem("POST /v1/orgs/o/search", strings.NewReader(fmt.Sprintf(`{"query":"q","user":"u","cursor":%q}`, text)), 410, "before an upgrade")
 	}
 }

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"errors"
 	"strconv"
 
@@ -68,11 +67,7 @@ type refusedEditList []*pb.RefusedEdit
 
 // UnmarshalJSON accepts an array of api.RefusedEdit.
 func (l *refusedEditList) UnmarshalJSON(text []byte) error {
-	var edits []struct {
-		api.RefusedEdit
-		// The importer of an earlier release sends this for an invalid edit. Only record format 4 reads it.
-		LineHash string `json:"line_hash"`
-	}
+	var edits []api.RefusedEdit
 	if len(text) > maxRefusedEditListBytes || decodeJSON(text, &edits) != nil {
 		return newInvalidError("refused_edits must be an array of objects with version and content_hash, of at most %d bytes", maxRefusedEditListBytes)
 	}
@@ -81,11 +76,7 @@ func (l *refusedEditList) UnmarshalJSON(text []byte) error {
 		if err != nil || edit.Version < 1 {
 			return newInvalidError("refused_edits has version %d and content_hash %.40q, expected a positive version and a hexadecimal hash", edit.Version, edit.ContentHash)
 		}
-		lineHash, err := strconv.ParseUint(cmp.Or(edit.LineHash, "0"), 16, 64)
-		if err != nil {
-			return newInvalidError("refused_edits has line_hash %.40q, expected a hexadecimal hash", edit.LineHash)
-		}
-		*l = append(*l, &pb.RefusedEdit{LineHash: lineHash, Version: edit.Version, ContentHash: max(hash, document.InvalidContentHash), IsAttributeUpdate: edit.IsAttributeUpdate})
+		*l = append(*l, &pb.RefusedEdit{Version: edit.Version, ContentHash: max(hash, document.InvalidContentHash), IsAttributeUpdate: edit.IsAttributeUpdate})
 	}
 	return nil
 }

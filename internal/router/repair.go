@@ -9,13 +9,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/api"
-	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
-	clusterversion "github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/router/ingest"
 	"github.com/genswitch/genswitch/internal/router/routing"
 )
@@ -142,9 +140,6 @@ func (s *server) handleBeginRepair(ctx context.Context, x *exchange) (response, 
 	if stuck := *body.StuckVersion; body.MinStuckVersion < min(stuck, 1) || body.MinStuckVersion > stuck {
 		return response{}, newInvalidError("min_stuck_version is %d, expected the lowest version that the source may have sent by mistake, "+
 			"which is stuck_version %d if there was only one", body.MinStuckVersion, stuck)
-	}
-	if body.AddFence && clusterversion.GetVersion(s.routing.GetMap().Configuration) < clusterversion.Version2 && s.fetchClusterVersion(ctx) < clusterversion.Version2 {
-		return response{}, apierror.New(apierror.UpgradeBlocked, "add_fence needs cluster version 2: run `genswitch upgrade finalize`")
 	}
 	operation := &pb.Operation{
 		Kind: beginKinds[name.Kind], Org: x.org, Id: name.Id, Principal: name.Principal, StuckVersion: int64(*body.StuckVersion), Epoch: *body.IfEpoch,

@@ -72,8 +72,3 @@ func TestRepairAcceptsHalfOfASurrogatePairOnlyInAText(t *testing.T) {
 		require.Equal(t, expectedStatus, reply.StatusCode, text)
 	}
 }
-
-func TestAddedFenceNeedsClusterVersion2(t *testing.T) {
-	body := strings.NewReader(`{"register":"acl","id":"d","stuck_version":9,"min_stuck_version":9,"if_epoch":0,"add_fence":true}`)
-	startFixture(t, &fakeNode{}).expectProblem("POST /v1/orgs/o/repairs", body, http.StatusConflict, "upgrade finalize")
-}

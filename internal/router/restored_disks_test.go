@@ -33,7 +33,7 @@ func TestCursorDoesNotContinueInGenerationWithReusedID(t *testing.T) {
 	s := startFixture(t, &fakeNode{}, &pb.Generation{Id: 2, SnapshotTimestamp: 200}).server
 	for timestamp, isGone := range map[uint64]bool{100: true, 200: false, 0: false} {
 		query := &pb.SearchRequest{Org: "o", Query: "q"}
-		text, err := s.pager.Codec.EncodeCursor("o", query.Query, cursor.Position{Origin: cursor.Origin{SnapshotTimestamp: timestamp}, GenerationID: 2})
+		text, err := s.pager.Codec.EncodeCursor("o", query.Query, cursor.Position{Origin: cursor.Origin{SnapshotTimestamp: timestamp}, GenerationID: 2, QueryVersion: 2})
 		require.NoError(t, err)
 		_, err = s.pager.ApplyCursor(t.Context(), query, text)
 		require.Equal(t, isGone, apierror.HasCode(err, apierror.GenerationGone), "timestamp %d: %v", timestamp, err)

@@ -37,8 +37,6 @@ const (
 // come last in both directions. No key is a prefix of another. It is not safe for concurrent use.
 type SortOrder struct {
 	IsDescending bool
-	// IsVersion1 selects the keys of cluster version 1, in which only ASCII digits form numbers.
-	IsVersion1 bool
 
 	key, elementKey, text []byte
 	instant               instantBuffer
@@ -123,7 +121,7 @@ func (o *SortOrder) appendTextKey(key, text []byte, validBytes int) []byte {
 	// A cut changes at most the weights of the last letters before it.
 	const maxChangedBytes = 12
 	folded := text
-	if !o.IsVersion1 && slices.ContainsFunc(text, func(next byte) bool { return next >= utf8.RuneSelf }) {
+	if slices.ContainsFunc(text, func(next byte) bool { return next >= utf8.RuneSelf }) {
 		folded = bytes.Map(foldRune, text)
 	}
 	o.text = appendSortableDigits(o.text[:0], folded)
@@ -131,10 +129,8 @@ func (o *SortOrder) appendTextKey(key, text []byte, validBytes int) []byte {
 	for end < len(o.text) && !utf8.RuneStart(o.text[end]) {
 		end++
 	}
-	if !o.IsVersion1 {
-		// The collator reorders the marks of a letter, however many they are.
-		end = len(o.text) - len(bytes.TrimLeftFunc(o.text[end:], unicode.IsMark))
-	}
+	// The collator reorders the marks of a letter, however many they are.
+	end = len(o.text) - len(bytes.TrimLeftFunc(o.text[end:], unicode.IsMark))
 	weights := o.computeWeights(o.text[:end])
 	if end < len(o.text) && len(weights) < validBytes+maxChangedBytes {
 		weights = o.computeWeights(o.text)

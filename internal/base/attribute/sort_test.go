@@ -64,10 +64,3 @@ func TestKeyPartsOfLongTextsEqualThoseOfTheWholeKey(t *testing.T) {
 		}
 	}
 }
-
-func TestVersion1KeysCompareOtherDigitsAsText(t *testing.T) {
-	order := SortOrder{IsVersion1: true}
-	if nine := bytes.Clone(order.BuildKey(append([]byte{tagString}, "９"...))); bytes.Compare(order.BuildKey(append([]byte{tagString}, "１０"...)), nine) > 0 {
-		t.Error("the key of １０ is above that of ９, expected the order of version 1")
-	}
-}

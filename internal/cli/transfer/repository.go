@@ -77,13 +77,6 @@ func RestoreRepository(ctx context.Context, apiClient *client.Client, org string
 			source.Backup = loadedNumber
 		}
 	})
-	if err == nil && wasFollowing && source.Activate && !restore.Source.Follow && !restore.HasEnded() && restore.Failure != "" {
-		// At cluster version 1, the request has ended the following.
-		if _, err := apiClient.CreateRestoreFromSource(ctx, id, org, client.RestoreSource{URL: source.URL, Org: source.Org, Follow: true}); err != nil {
-			return restore, newRestoreConflict("restore %q is not active: %s; it follows again only after a request with --follow, which has failed: %v", id, restore.Failure, err)
-		}
-		restore.Source.Follow = true
-	}
 	switch {
 	case err != nil:
 	case source.Activate && restore.Source.Follow && !restore.HasEnded():

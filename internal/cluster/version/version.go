@@ -16,8 +16,15 @@ var ErrUnsupported = errors.New("unsupported cluster version")
 type Version uint32
 
 // GetVersion returns the version of a cluster map's or a partition's configuration, which may be nil.
+// A configuration below Min counts as Min, since the handshake admits only peers that support it.
 func GetVersion(configuration *pb.Configuration) Version {
-	return Version(max(configuration.GetClusterVersion(), 1))
+	return max(Version(configuration.GetClusterVersion()), Min)
+}
+
+// IsVersion1 reports whether configuration precedes the finalization to Min. Only the replay of a log, whose records other
+// replicas have applied with an earlier release, may depend on that.
+func IsVersion1(configuration *pb.Configuration) bool {
+	return Version(configuration.GetClusterVersion()) < Min
 }
 
 // Range is an inclusive range of versions. It is empty if Min exceeds Max.

@@ -69,13 +69,6 @@ func (s *Scheme) AnalyzeQuery(text string, isPrefix bool) QueryText {
 	return a.result
 }
 
-// CopyForQueryVersion1 returns a scheme whose AnalyzeQuery follows cluster version 1: each alternative has one respelling at most.
-func (s *Scheme) CopyForQueryVersion1() *Scheme {
-	copied := *s
-	copied.isQueryVersion1 = true
-	return &copied
-}
-
 func isFormat(r rune) bool { return getRuneClass(r)&classFormat != 0 }
 
 // queryAnalysis is the state of one call of AnalyzeQuery.

@@ -54,8 +54,6 @@ type Scheme struct {
 	Scorer   ScorerConfig   `json:"scorer"`
 	// Overrides replace the sections above for their organizations. Only ResolveOrg and EncodeJSON consider them.
 	Overrides []Override `json:"-"`
-	// isQueryVersion1 is set by CopyForQueryVersion1.
-	isQueryVersion1 bool
 }
 
 // AnalyzerConfig names a tokenizer and the filters that follow it, in order.

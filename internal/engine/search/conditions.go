@@ -89,11 +89,11 @@ func (i *queryItem) setCondition(condition attributeCondition) {
 }
 
 // buildValue returns the condition of a filter that c stands for. A date stands for its whole day.
-func (c *attributeCondition) buildValue(isVersion1 bool) any {
+func (c *attributeCondition) buildValue() any {
 	literal := jsontext.Value(c.value)
 	isNumber := literal.Kind() == '0' && literal.IsValid()
 	day, err := time.Parse(time.DateOnly, c.value)
-	nextDay, isDate := day.AddDate(0, 0, 1).Format(time.DateOnly), err == nil && (!isVersion1 || day.Year() < 9999)
+	nextDay, isDate := day.AddDate(0, 0, 1).Format(time.DateOnly), err == nil
 	if len(nextDay) > len(time.DateOnly) {
 		nextDay = afterLastDay
 	}
@@ -122,7 +122,7 @@ func (e *expression) listValues(isNegated bool) []any {
 	if e.operator != noOperator || e.isNegated != isNegated {
 		return nil
 	}
-	switch value := e.item.condition.buildValue(false).(type) {
+	switch value := e.item.condition.buildValue().(type) {
 	case string:
 		return []any{value}
 	case []any:
@@ -141,18 +141,18 @@ func buildAttributeFilter(name string, value any, isNegated bool) map[string]any
 
 // buildFilter returns the filter of e, whose leaves are all conditions, or its negation. The alternative values of one attribute
 // become one list, as do its excluded ones, since a filter has few members.
-func (e *expression) buildFilter(isNegated, isVersion1 bool) any {
+func (e *expression) buildFilter(isNegated bool) any {
 	if isNegated = isNegated != e.isNegated; e.operator == noOperator {
-		return buildAttributeFilter(e.item.condition.name, e.item.condition.buildValue(isVersion1), isNegated)
+		return buildAttributeFilter(e.item.condition.name, e.item.condition.buildValue(), isNegated)
 	}
 	matchesAny := (e.operator == orOperator) != isNegated
 	var members []any
 	valuesByName := map[string][]any{}
 	for _, operand := range e.operands {
-		if values := operand.listValues(isNegated == matchesAny); values != nil && !isVersion1 {
+		if values := operand.listValues(isNegated == matchesAny); values != nil {
 			valuesByName[operand.item.condition.name] = append(valuesByName[operand.item.condition.name], values...)
 		} else {
-			members = append(members, operand.buildFilter(isNegated, isVersion1))
+			members = append(members, operand.buildFilter(isNegated))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(valuesByName)) {
@@ -187,7 +187,7 @@ func (q *Query) extractConditions(e *expression) *expression {
 	case condition == nil:
 		return e
 	case !hasText:
-		q.conditions = append(q.conditions, e.buildFilter(false, q.isVersion1))
+		q.conditions = append(q.conditions, e.buildFilter(false))
 		return nil
 	case e.isNegated || e.operator == orOperator:
 		q.err = apierror.New(apierror.InvalidRequest, "query has the attribute %.80q in an OR or a negated group with words: "+
@@ -207,15 +207,11 @@ func (q *Query) extractConditions(e *expression) *expression {
 // ParseFilter returns a filter that requires both filterJSON, which is valid or empty, and the conditions of q. Each has the limits
 // of a filter to itself. The result is nil if there is neither. It returns an *apierror.Error if q has no meaning.
 func (q *Query) ParseFilter(filterJSON []byte, now time.Time) (*attribute.Filter, error) {
-	members := slices.Clip(q.conditions)
-	if q.isVersion1 && len(members) > 0 && len(filterJSON) > 0 {
-		members, filterJSON = append(members, jsontext.Value(filterJSON)), nil
-	}
 	filter, err := attribute.ParseFilter(filterJSON, now)
-	if err := cmp.Or(q.err, err); err != nil || len(members) == 0 {
+	if err := cmp.Or(q.err, err); err != nil || len(q.conditions) == 0 {
 		return filter, err
 	}
-	encoded, err := json.Marshal(joinMembers(members, false), json.Deterministic(true))
+	encoded, err := json.Marshal(joinMembers(q.conditions, false), json.Deterministic(true))
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,7 @@ import (
 // GetDocumentID returns the ID that the whole text of q may be, as in 48213, #48213, 48213* or "faq-vpn", or "". That document is a match.
 func (q *Query) GetDocumentID() string {
 	// A query without scores is a listing, or else has no hits, as -Kq3x has none as an exclusion.
-	if !strings.ContainsAny(q.text, "0123456789-_") || !q.hasScores() && (q.matchesUnscored || q.isVersion1) {
+	if !strings.ContainsAny(q.text, "0123456789-_") || !q.hasScores() && q.matchesUnscored {
 		return ""
 	}
 	text := strings.TrimPrefix(strings.Trim(strings.TrimRight(strings.TrimSpace(q.text), "*"), quotationMarks), "#")

@@ -73,7 +73,6 @@ func TestEditMatcherFindsExactlyTheNeighbors(t *testing.T) {
 			}
 			require.NoError(t, source.Read(func() error {
 				matcher := segment.NewEditMatcher(word, editCount, isPrefix)
-				matcher.AllowWholeScripts()
 				matcher.VisitMatches(source, func(text []byte) { actual = append(actual, string(text)) })
 				return nil
 			}))

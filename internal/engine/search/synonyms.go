@@ -20,7 +20,6 @@ const (
 // synonymMatcher adds the synonyms of one thesaurus to the leaves of one query.
 type synonymMatcher struct {
 	*thesaurus // nil if there is none
-	isVersion1 bool
 	// Corrected words have their own count of added entries, so that they displace no synonym of a typed word.
 	typedCount, correctedCount int
 	usedSets                   []int
@@ -28,7 +27,7 @@ type synonymMatcher struct {
 
 // expandWords adds the variants of words, which is expressionParser.words, and records the organization's sets among them.
 func (q *Query) expandWords(words []*expression) {
-	x, synonyms, compounds := &q.expander, synonymMatcher{isVersion1: q.isVersion1}, synonymMatcher{isVersion1: q.isVersion1}
+	x, synonyms, compounds := &q.expander, synonymMatcher{}, synonymMatcher{}
 	if q.scheme.ListCompounds() != nil {
 		compounds.thesaurus = q.loadCompounds()
 	}
@@ -86,9 +85,6 @@ func (m *synonymMatcher) addSynonyms(words []*expression) {
 			break
 		}
 		m.addVariants(words[:i+1], m.entries[node], nil)
-	}
-	if m.isVersion1 {
-		words = words[:1]
 	}
 	for i, parents := 0, []int{0}; i < len(words) && len(parents) > 0; i++ {
 		var nodes []int

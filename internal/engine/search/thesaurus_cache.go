@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 	"crypto/sha256"
+	"sync"
 	"unsafe"
 
 	"github.com/maypok86/otter/v2"
@@ -17,8 +18,8 @@ type ThesaurusCache struct {
 }
 
 type synonymsKey struct {
-	thesaurusKey
-	digest [sha256.Size]byte
+	analyzerPool *sync.Pool
+	digest       [sha256.Size]byte
 }
 
 // NewThesaurusCache returns a cache of about maxBytes.
@@ -38,7 +39,7 @@ func (c *ThesaurusCache) loadThesaurus(q *Query, value *synonym.Value, compounds
 	}
 	// The loader never fails.
 	var loaded *thesaurus
-	if key := (synonymsKey{q.getThesaurusKey(), value.GetDigest()}); c == nil {
+	if key := (synonymsKey{q.getAnalyzerPool(), value.GetDigest()}); c == nil {
 		loaded, _ = analyzeSets(context.Background(), key)
 	} else {
 		loaded, _ = c.entries.Get(context.Background(), key, otter.LoaderFunc[synonymsKey, *thesaurus](analyzeSets))

@@ -71,9 +71,6 @@ func (q *Query) weighField(index int, boost float64, unitCount, tokenCount uint6
 		return newFieldWeight(&q.scheme.Scorer, weight*boost, unitCount, tokenCount, frequencies[term])
 	}
 	term := &q.terms[index]
-	if q.isVersion1 && frequencies[term.typedTerm] > frequencies[index] {
-		return weighTerm(term.typedTerm, term.weight)
-	}
 	result := weighTerm(index, term.weight)
 	for _, use := range term.limitedUses {
 		limit := 0.0

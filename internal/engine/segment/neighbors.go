@@ -43,7 +43,7 @@ type EditMatcher struct {
 type runeRange struct{ first, last rune }
 
 // NewEditMatcher takes a word of at most 62 runes, and 1 or 2 as editCount. If isPrefix, it matches the starts of terms.
-// Until AllowWholeScripts, an edit adds only letters from the blocks of 256 code points that word spans.
+// An edit adds a letter from the blocks of 256 code points that word spans or from its scripts, or a combining accent.
 func NewEditMatcher(word string, editCount int, isPrefix bool) *EditMatcher {
 	runes := []rune(word)
 	m := &EditMatcher{editCount: editCount, isPrefix: isPrefix, letters: slices.Compact(slices.Sorted(slices.Values(runes))), finalBit: 1 << len(runes)}
@@ -55,11 +55,11 @@ func NewEditMatcher(word string, editCount int, isPrefix bool) *EditMatcher {
 	for k := range editCount + 1 {
 		m.states[0].reached[k] = 2<<k - 1
 	}
+	m.addScriptRanges()
 	return m
 }
 
-// AllowWholeScripts lets an edit also add any letter of the word's scripts, and a combining accent. It must precede VisitMatches.
-func (m *EditMatcher) AllowWholeScripts() {
+func (m *EditMatcher) addScriptRanges() {
 	var scripts []*unicode.RangeTable
 	for _, letter := range m.letters {
 		if unicode.In(letter, scripts...) || !unicode.IsLetter(letter) || unicode.Is(unicode.Common, letter) {

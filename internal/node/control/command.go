@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
-	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 // maxCommandCount bounds the history in the map. A command that was issued before all of them is refused.
@@ -88,9 +86,6 @@ func (c *controller) commitCommand(ctx context.Context, attempt command) (update
 			}
 		}
 		record.RequestId = attempt.identity.GetRequestId()
-		if record.RefusalCode != "" && record.IsWithdrawal && version.GetVersion(next.Configuration) < version.Version2 {
-			appendCommand(next, &pb.CommandRecord{GenerationName: record.GenerationName, GenerationId: compatibilityGenerationID, IsWithdrawal: true})
-		}
 		appendCommand(next, record)
 		return nil
 	})
@@ -99,10 +94,6 @@ func (c *controller) commitCommand(ctx context.Context, attempt command) (update
 	}
 	return updated, record, err
 }
-
-// compatibilityGenerationID marks the successful copy of a refused withdrawal. Only a controller of the previous release
-// reads that copy, since it skips every refused record.
-const compatibilityGenerationID = math.MaxUint64
 
 func appendCommand(next *pb.ClusterMap, record *pb.CommandRecord) {
 	records := append(next.Commands.GetRecords(), record)
@@ -173,7 +164,7 @@ func listLaterCommands(m *pb.ClusterMap, identity *pb.CommandIdentity) ([]*pb.Co
 
 func checkConflicts(record *pb.CommandRecord, later []*pb.CommandRecord, conflicts conflictRule) error {
 	for _, other := range later {
-		isEffective := other.RefusalCode == "" && other.GenerationId != compatibilityGenerationID || other.IsWithdrawal && record.IsCutover
+		isEffective := other.RefusalCode == "" || other.IsWithdrawal && record.IsCutover
 		if !isEffective || !conflicts(record, other) {
 			continue
 		}

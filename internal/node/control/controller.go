@@ -11,6 +11,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/access"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/control/backup"
 )
@@ -88,18 +89,23 @@ func (c *controller) readMap(ctx context.Context) (*pb.ClusterMap, error) {
 }
 
 // commitFirstMap commits the map from `init` if the group has none yet, and returns the current one.
+// It first finalizes a cluster of version 1, at which this binary does not run.
 func (c *controller) commitFirstMap(ctx context.Context) (*pb.ClusterMap, error) {
-	if current, err := c.readMap(ctx); err != nil || current != nil {
-		return current, err
-	}
-	first, err := c.Watcher.WaitForMap(ctx, 0)
-	if err != nil {
+	if current, err := c.readMap(ctx); err != nil {
 		return nil, err
+	} else if current == nil {
+		first, err := c.Watcher.WaitForMap(ctx, 0)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := c.swapMap(ctx, nil, first.Encoded); err != nil {
+			return nil, err
+		}
 	}
-	if _, err := c.swapMap(ctx, nil, first.Encoded); err != nil {
-		return nil, err
-	}
-	return c.State.getMap(), nil
+	return c.updateMap(ctx, func(next *pb.ClusterMap) error {
+		next.Configuration.ClusterVersion = uint32(version.GetVersion(next.Configuration))
+		return nil
+	})
 }
 
 // updateMap commits the changes that modify makes to a copy of the current map, and returns the

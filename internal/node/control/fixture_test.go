@@ -18,7 +18,6 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
-	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
@@ -199,7 +198,6 @@ func startFixtureWithPartitions(t *testing.T, partitionCount int) *fixture {
 		})})
 	}
 	config := Config{GetLog: func() Log { return f.log }, Pool: network.NewPool(), Logger: slog.New(slog.DiscardHandler)}
-	config.Pool.SetSupportedVersions(version.Range{Min: 1, Max: 2})
 	config.Watcher = clustermap.NewWatcher(config.Pool, nil, config.Logger)
 	config.Dispatcher = dispatch.New(config.Pool, config.Watcher.GetMap)
 	t.Cleanup(config.Dispatcher.Close)

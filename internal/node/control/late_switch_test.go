@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -72,35 +71,17 @@ func TestRollbackCancelsCutoverThatWaitsForItsBuild(t *testing.T) {
 	})
 }
 
-func TestRefusedRollbackPromisesItsCancellationOnlyAfterTheFinalization(t *testing.T) {
-	for _, clusterVersion := range []uint32{1, 2} {
-		configuration := &pb.Configuration{ClusterVersion: clusterVersion, Route: &pb.Route{ActiveGenerationId: 1}, Generations: []*pb.Generation{{Id: 2, Name: "g2"}}}
-		err := applyRollback(&pb.ClusterMap{Configuration: configuration, RouteChange: &pb.RouteChange{}}, &pb.CommandRecord{}, &pb.RollbackRequest{From: "g2"}, false)
-		require.ErrorContains(t, err, "neither active")
-		require.Equal(t, clusterVersion == 2, strings.Contains(err.Error(), "canceled"))
-	}
+func TestRefusedRollbackPromisesItsCancellation(t *testing.T) {
+	configuration := &pb.Configuration{Route: &pb.Route{ActiveGenerationId: 1}, Generations: []*pb.Generation{{Id: 2, Name: "g2"}}}
+	err := applyRollback(&pb.ClusterMap{Configuration: configuration, RouteChange: &pb.RouteChange{}}, &pb.CommandRecord{}, &pb.RollbackRequest{From: "g2"}, false)
+	require.ErrorContains(t, err, "neither active")
+	require.ErrorContains(t, err, "canceled")
 }
 
 func TestRefusedRollbackCancelsCutoverWithOnlyAnEpoch(t *testing.T) {
 	history := &pb.CommandHistory{Sequence: 1, Records: []*pb.CommandRecord{{GenerationName: "g2", IsWithdrawal: true, RefusalCode: string(apierror.NoRollbackTarget)}}}
 	configuration := &pb.Configuration{Generations: []*pb.Generation{{Name: "g2"}, {Name: "g3"}}}
 	require.Equal(t, []string{"g2"}, listCanceledGenerations(&pb.ClusterMap{Configuration: configuration, Commands: history}))
-}
-
-func TestRefusedRollbackLeavesAWithdrawalThatOnlyThePreviousReleaseReads(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.createReadyGeneration("g2")
-		time.Sleep(2 * announcementLifetime)
-		earlier := f.issueCommand("earlier")
-		f.expectCode(apierror.NoRollbackTarget)(f.rollBack("g2", nil))
-		later, err := listLaterCommands(f.log.state.getMap(), earlier)
-		require.NoError(t, err)
-		require.True(t, slices.ContainsFunc(later, func(record *pb.CommandRecord) bool {
-			return record.RefusalCode == "" && conflictsWithCutover(&pb.CommandRecord{GenerationName: "g2"}, record)
-		}))
-		require.NoError(t, f.sendAttempt("cutover", f.issueCommand("cutover")))
-		require.NoError(t, f.sendAttempt("rollback", earlier))
-	})
 }
 
 func TestRollbackAwaitsAnnouncementAfterFailover(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 // routeDeliveryTimeout covers a few elections. After it, the reply lists the pending partitions.
@@ -210,10 +209,7 @@ func applyRollback(next *pb.ClusterMap, record *pb.CommandRecord, request *pb.Ro
 	case !isServing && isCuttingOver:
 		return nil
 	case !isServing:
-		// A controller of the previous release refuses the same request without a cancellation.
-		if version.GetVersion(next.Configuration) >= version.Version2 {
-			err = apierror.New(apierror.NoRollbackTarget, "%s; any pending cutover to it is canceled", apierror.Convert(err).Detail)
-		}
+		err = apierror.New(apierror.NoRollbackTarget, "%s; any pending cutover to it is canceled", apierror.Convert(err).Detail)
 		return &withdrawalError{err, from.Name}
 	case err != nil:
 		return err

@@ -7,15 +7,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 )
+
+func TestMapOfVersion1IsFinalizedByItsFirstController(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.waitForState("g1", stateActive)
+		require.EqualValues(t, version.Min, f.log.state.getMap().Configuration.ClusterVersion)
+		require.EqualValues(t, version.Min, f.getConfiguration(1).ClusterVersion)
+	})
+}
 
 func TestRecoveredMapAdoptsTheVersionOfAPartition(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.waitForState("g1", stateActive)
-		f.changeWorld(func(world *fakeWorld) { world.partitions[1].configuration.ClusterVersion = 2 })
+		f.changeWorld(func(world *fakeWorld) { world.partitions[1].configuration.ClusterVersion = 3 })
 		_, err := f.RemoveNodes(t.Context(), &pb.RemoveNodesRequest{RecoveryNumber: 1})
 		require.NoError(t, err)
-		require.Eventually(t, func() bool { return f.getConfiguration(2).ClusterVersion == 2 }, time.Minute, time.Second)
-		require.EqualValues(t, 2, f.log.state.getMap().Configuration.ClusterVersion)
+		require.Eventually(t, func() bool { return f.getConfiguration(2).ClusterVersion == 3 }, time.Minute, time.Second)
+		require.EqualValues(t, 3, f.log.state.getMap().Configuration.ClusterVersion)
 	})
 }

@@ -29,7 +29,7 @@ func (r *replica) applyCut(batch *store.Batch, current *state, record *pb.CutRec
 		return nil, err
 	}
 	var effect cut.Effect
-	next := cut.State{Partition: r.stored, Markers: markers.Markers, RecordsParents: version.GetVersion(current.configuration) >= version.Version2}
+	next := cut.State{Partition: r.stored, Markers: markers.Markers, RecordsParents: !version.IsVersion1(current.configuration)}
 	refusal := current.closedScopes.CheckRange(current.keys.Intersect(keyspace.DecodeRange(record.Range)), record.OmittedOrgs...)
 	if refusal == nil {
 		effect, refusal = next.ApplyRecord(record)

@@ -14,7 +14,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
-	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
@@ -69,10 +68,10 @@ func (c *Config) fetchText(key store.TextKey, encodedKey []byte) ([]byte, error)
 	if current.Encoded.ReplicaCount == 1 {
 		return nil, store.ErrNoOtherReplica
 	}
-	return c.fetchTextOfPartition(current.FindPartition(key.Key), version.GetVersion(current.Configuration), encodedKey)
+	return c.fetchTextOfPartition(current.FindPartition(key.Key), encodedKey)
 }
 
-func (c *Config) fetchTextOfPartition(partition *clustermap.Partition, clusterVersion version.Version, encodedKey []byte) (record []byte, _ error) {
+func (c *Config) fetchTextOfPartition(partition *clustermap.Partition, encodedKey []byte) (record []byte, _ error) {
 	var setRecord sync.Once
 	var missingCount atomic.Int64
 	holders := c.listTextHolders(partition)
@@ -85,8 +84,7 @@ func (c *Config) fetchTextOfPartition(partition *clustermap.Partition, clusterVe
 		}
 		return err
 	})
-	// The previous release would store an omitted text as an intact, empty record.
-	if err != nil && missingCount.Load() == int64(len(holders)) && clusterVersion >= version.Version2 {
+	if err != nil && missingCount.Load() == int64(len(holders)) {
 		err = errors.Join(store.ErrNoIntactCopy, err)
 	}
 	return record, err

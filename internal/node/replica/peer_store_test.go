@@ -13,7 +13,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
-	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
@@ -54,14 +53,12 @@ func TestTextHasNoIntactCopyOnlyIfEveryHolderSaysSo(t *testing.T) {
 		name          string
 		silentNode    changelog.NodeID
 		targetAddress string
-		version       version.Version
 		expected      bool
 	}{
-		{"all answer", 0, "d", version.Version2, true},
-		{"before the finalization", 0, "d", 1, false},
-		{"silent voter", 3, "d", version.Version2, false},
-		{"silent new replica", 4, "d", version.Version2, false},
-		{"replaced disk", 3, "c", version.Version2, true},
+		{"all answer", 0, "d", true},
+		{"silent voter", 3, "d", false},
+		{"silent new replica", 4, "d", false},
+		{"replaced disk", 3, "c", true},
 	} {
 		config := Config{NodeID: 1, DialNode: func(node changelog.NodeID, _ transport.Traffic) (grpc.ClientConnInterface, error) {
 			if node == test.silentNode {
@@ -72,7 +69,7 @@ func TestTextHasNoIntactCopyOnlyIfEveryHolderSaysSo(t *testing.T) {
 		_, err := config.fetchTextOfPartition(&clustermap.Partition{
 			Replicas:   []clustermap.Node{{ID: 1, Address: "a"}, {ID: 2, Address: "b"}, {ID: 3, Address: "c"}},
 			MoveTarget: &clustermap.Node{ID: 4, Address: test.targetAddress},
-		}, test.version, nil)
+		}, nil)
 		require.Error(t, err, test.name)
 		require.Equal(t, test.expected, errors.Is(err, store.ErrNoIntactCopy), test.name)
 	}

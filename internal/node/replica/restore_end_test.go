@@ -14,7 +14,7 @@ import (
 func TestScopeOpensOnlyAfterTheLastWorkOfItsRestore(t *testing.T) {
 	for _, progress := range []string{"missed", "begun", "finished"} {
 		d := newRestoreDriver(t, 1, 0)
-		d.configuration.ClusterVersion = uint32(version.Version2)
+		d.configuration.ClusterVersion = uint32(version.Min)
 		d.createRestore("first", "org0")
 		d.uploadLines(restoredState{}, 5)
 		d.commitUpload(5)
@@ -49,7 +49,7 @@ func TestCancellationKeepsTheErasuresOfACommittedUpload(t *testing.T) {
 }
 
 func TestOnlyAnUnappliedIncrementCountsAsStaging(t *testing.T) {
-	for _, clusterVersion := range []version.Version{1, version.Version2} {
+	for _, clusterVersion := range []version.Version{1, version.Min} {
 		d := newRestoreDriver(t, 1, 0)
 		isStaging := func() bool { return d.partitions[0].stored.Restores[0].IsStaging }
 		d.configuration.ClusterVersion = uint32(clusterVersion)

@@ -8,7 +8,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
-	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
@@ -67,9 +66,6 @@ func (s *Service) OfferDiscardedTexts(ctx context.Context, directories []string)
 
 // fetchUnreadableTexts skips a node that does not answer.
 func (c *Config) fetchUnreadableTexts(ctx context.Context, nodes []clustermap.Node, keys keyspace.Range) unreadableTextsByNode {
-	if version.GetVersion(c.GetMap().Configuration) < version.Version2 {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
 	defer cancel()
 	var calls sync.WaitGroup

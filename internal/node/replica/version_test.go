@@ -52,8 +52,8 @@ func TestRecordFormatFollowsTheVersionOfThePartition(t *testing.T) {
 		configuration.Revision, configuration.ClusterVersion = configuration.Revision+1, clusterVersion
 		return &pb.Record{Configuration: configuration}
 	}
-	requireFormat(4, n, r, &pb.Record{})
-	requireFormat(4, n, r, buildRecord(nextVersion-1))
+	requireFormat(5, n, r, &pb.Record{})
+	requireFormat(5, n, r, buildRecord(nextVersion-1))
 	finalization := buildRecord(nextVersion)
 	requireFormat(recordFormatVersion, n, r, &pb.Record{})
 	requireFormat(recordFormatVersion, n, r, finalization)
@@ -86,7 +86,7 @@ func TestRecordFormatFollowsTheVersionOfThePartition(t *testing.T) {
 func TestWriteHasTheRecordFormatOfItsRoutersVersion(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
 	r := n.loadParent(1)
-	for clusterVersion, expected := range []uint32{4, 4, 5} {
+	for clusterVersion, expected := range map[int]uint32{0: 4, 2: 5, 3: recordFormatVersion} {
 		requested, err := r.getRequestFormat(&pb.WriteRequest{ClusterVersion: uint32(clusterVersion)})
 		require.NoError(t, err)
 		format, err := n.submitAndApply(r, &pb.Record{FormatVersion: requested})
@@ -97,14 +97,14 @@ func TestWriteHasTheRecordFormatOfItsRoutersVersion(t *testing.T) {
 	require.ErrorIs(t, err, version.ErrUnsupported)
 
 	finalized := r.state.Load().configuration.CloneVT()
-	finalized.Revision, finalized.ClusterVersion = finalized.Revision+1, uint32(version.Version2)
+	finalized.Revision, finalized.ClusterVersion = finalized.Revision+1, uint32(version.Version3)
 	_, err = n.submitAndApply(r, &pb.Record{Configuration: finalized})
 	require.NoError(t, err)
-	_, err = r.getRequestFormat(&pb.WriteRequest{ClusterVersion: 1})
+	_, err = r.getRequestFormat(&pb.WriteRequest{ClusterVersion: 2})
 	require.True(t, apierror.HasCode(err, apierror.UpgradeBlocked), "%v", err)
 	format, err := r.getRequestFormat(&pb.WriteRequest{})
 	require.NoError(t, err)
-	require.EqualValues(t, 4, format, "for an earlier sender")
+	require.EqualValues(t, 4, format, "for a router of the previous release that serves an earlier sender")
 }
 
 func newPutOperation() *pb.Operation {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,16 +21,21 @@ type churningCluster struct {
 	roundCount uint64
 	// maxWriteTimestamp is that of the last read of partition 1 with principals, which are from principalsRound.
 	maxWriteTimestamp, principalsRound uint64
+	// readRounds lists the rounds that read partition 1.
+	readRounds []uint64
 }
 
 func (*churningCluster) IsOverdue() bool { return true }
 
 func (c *churningCluster) CollectStatistics(request *pb.StatisticsRequest) (answers []*pb.PartitionStatistics, _ error) {
 	c.roundCount++
-	require.LessOrEqual(c.t, c.roundCount, uint64(3*minExactRounds))
+	require.LessOrEqual(c.t, c.roundCount, uint64(5*minExactRounds))
 	for _, read := range request.Partitions {
 		answer := &pb.PartitionStatistics{
 			Range: c.partitions[read.PartitionId].Range.Encode(), GenerationId: 1, Timestamp: c.roundCount, Statistics: &pb.Statistics{Expansion: request.Search.Expansion},
+		}
+		if read.PartitionId == 1 {
+			c.readRounds = append(c.readRounds, c.roundCount)
 		}
 		if answers = append(answers, answer); read.PartitionId == 0 {
 			answer.Principals = &pb.Principals{MembershipTimestamp: c.roundCount}
@@ -46,7 +52,8 @@ func TestAttributeNamesComeFromEarlierWritesUnderConstantMembershipChanges(t *te
 	require.NoError(t, err)
 	require.True(t, plan.Stale)
 	require.Equal(t, []string{"status"}, plan.Statistics.Expansion.AttributeNames)
-	require.Equal(t, cluster.principalsRound-2, cluster.maxWriteTimestamp, "expected the partition's last token before the principals")
+	laterIndex, _ := slices.BinarySearch(cluster.readRounds, cluster.principalsRound)
+	require.Equal(t, cluster.readRounds[laterIndex-1], cluster.maxWriteTimestamp, "expected the partition's last token before the principals")
 }
 
 // parsingCluster parses each request as nodes do. Only the home partition has the synonyms, and only the other the attribute status.

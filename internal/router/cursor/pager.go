@@ -10,7 +10,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/version"
-	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
@@ -42,7 +41,7 @@ func listPagedGroups(query *pb.SearchRequest, hits []*pb.Hit) []uint64 {
 	for _, hit := range hits {
 		if hit.Group != 0 {
 			groups = append(groups, hit.Group)
-		} else if query.GroupBy != "" && version.Version(query.QueryVersion) >= version.Version2 {
+		} else if query.GroupBy != "" {
 			groups = append(groups, attribute.HashSingleGroup([]byte(hit.Id)))
 		}
 	}
@@ -73,14 +72,11 @@ func (p *Pager) ApplyCursor(ctx context.Context, query *pb.SearchRequest, text s
 	if actual := p.getSnapshotTimestamp(position.GenerationID); actual != position.SnapshotTimestamp && min(actual, position.SnapshotTimestamp) != 0 {
 		return false, apierror.New(apierror.GenerationGone, "cursor is from a generation that the restored disks lack: start again at the first page")
 	}
-	// The scores of version 1 reveal the recency attribute, even if the scope omits it.
-	if len(query.AttributeScope) > 0 && position.Statistics.GetExpansion().GetRecencyTime() != 0 &&
-		version.Version(position.QueryVersion) < version.Version2 && version.GetVersion(current.Configuration) >= version.Version2 &&
-		!isRecencyInScope(query, p.findGeneration(position.GenerationID)) {
-		return false, apierror.New(apierror.GenerationGone, "cursor is from before an upgrade that changed this token's scores: start again at the first page")
+	if version.Version(position.QueryVersion) < version.Min {
+		return false, apierror.New(apierror.GenerationGone, "cursor is from before an upgrade that changed the scores: start again at the first page")
 	}
 	query.GenerationId, query.Statistics, query.After = position.GenerationID, position.Statistics, position.After
-	if query.QueryVersion = max(position.QueryVersion, 1); query.FilterTime != 0 {
+	if query.QueryVersion = position.QueryVersion; query.FilterTime != 0 {
 		query.FilterTime = cmp.Or(position.FilterTime, query.FilterTime)
 	}
 	return isGenerationNamed || position.IsGenerationNamed, nil
@@ -99,12 +95,6 @@ func (p *Pager) findGeneration(generationID uint64) *pb.Generation {
 // getSnapshotTimestamp returns 0 for the first generation, and for one that the router's map lacks.
 func (p *Pager) getSnapshotTimestamp(generationID uint64) uint64 {
 	return p.findGeneration(generationID).GetSnapshotTimestamp()
-}
-
-// isRecencyInScope reports whether query.AttributeScope lists the recency attribute that generation has for query.Org.
-func isRecencyInScope(query *pb.SearchRequest, generation *pb.Generation) bool {
-	scheme, err := analysis.ParseScheme(generation.GetScheme())
-	return err == nil && slices.Contains(query.AttributeScope, scheme.ResolveOrg(query.Org).Scorer.Recency.Attribute)
 }
 
 // formatCursorScope returns what a cursor is valid for: the query text, the groups and the order. None

@@ -22,6 +22,5 @@ func TestCursorPastTheLimitOfGroupsIsRefused(t *testing.T) {
 func TestCursorRemembersDocumentsThatAreGroupsByThemselves(t *testing.T) {
 	hits := []*pb.Hit{{Id: "a"}, {Id: "b", Group: 1}}
 	require.Equal(t, []uint64{1, attribute.HashSingleGroup([]byte("a"))}, listPagedGroups(&pb.SearchRequest{GroupBy: "ticket", QueryVersion: 2}, hits))
-	require.Equal(t, []uint64{1}, listPagedGroups(&pb.SearchRequest{GroupBy: "ticket", QueryVersion: 1}, hits))
 	require.Empty(t, listPagedGroups(&pb.SearchRequest{QueryVersion: 2}, hits[:1]))
 }

@@ -17,7 +17,10 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 )
 
-const maxReadRetryDelay = 500 * time.Millisecond
+const (
+	maxReadRetryDelay          = 500 * time.Millisecond
+	maxConcurrentRegisterReads = 32
+)
 
 // storedContent is what a document's registers say about an edit.
 type storedContent struct {
@@ -28,7 +31,6 @@ type storedContent struct {
 	content *pb.Content
 }
 
-// readStoredContent uses only calls of cluster version 1.
 func (w *Writer) readStoredContent(ctx context.Context, partition keyspace.PartitionID, org, id string, minVersion int64) (storedContent, error) {
 	return dispatch.CallAnyReplica(ctx, w.config.Dispatcher, partition, func(ctx context.Context, client pb.DataClient) (storedContent, error) {
 		status, err := client.GetRegister(ctx, &pb.GetRegisterRequest{PartitionId: uint32(partition), Org: org, Name: &pb.RegisterName{Kind: api.RegisterContent, Id: id}})

@@ -31,12 +31,11 @@ func listContentVersions(registers registerTable, id rowID) [2]contentVersion {
 
 // sourceSystem makes random changes to a few documents of one user, with rising versions.
 type sourceSystem struct {
-	t               *testing.T
-	random          *rand.Rand
-	registers       registerTable
-	documents       []rowID
-	lastVersion     int64
-	isEarlierClient bool
+	t           *testing.T
+	random      *rand.Rand
+	registers   registerTable
+	documents   []rowID
+	lastVersion int64
 	// readable has the content that the user could read at some time.
 	readable map[contentVersion]bool
 }
@@ -128,9 +127,6 @@ func (s *sourceSystem) sendRequest(writer *Writer, changes []*pb.Operation) []*L
 	if s.random.IntN(4) == 0 {
 		request.RefuseEdits(errOverloaded)
 	}
-	if s.isEarlierClient {
-		request.ServeEarlierClient()
-	}
 	firstCount := s.random.IntN(len(lines) + 1)
 	for _, line := range lines[firstCount:] {
 		if isMembership(line.Operation) && firstCount > 0 {
@@ -160,18 +156,15 @@ func (s *sourceSystem) sendUntilApplied(writer *Writer, changes []*pb.Operation)
 	}
 }
 
-// runSeeds calls run with a cluster that has the initial state of its source. Every fourth one is at cluster version 1, and every eighth is finalized while its router's map stays.
+// runSeeds calls run with a cluster that has the initial state of its source. Every eighth one is finalized while its router's map stays.
 func runSeeds(t *testing.T, faultLimit recordFault, run func(*sourceSystem, *simulatedCluster)) {
 	t.Parallel()
 	for seed := range uint64(seedCount) {
 		source, cluster := newSourceSystem(t, seed), newSimulatedCluster(t)
 		cluster.registers = maps.Clone(source.registers)
-		if seed%4 == 0 {
-			cluster.configuration.ClusterVersion = 1
-		} else if seed%8 == 1 {
-			cluster.configuration.ClusterVersion, cluster.finalizedRecordCount = 1, 1+int(seed/8%5)
+		if seed%8 == 1 {
+			cluster.finalizedRecordCount = 1 + int(seed/8%5)
 		}
-		source.isEarlierClient = seed%8 == 0
 		cluster.injectFaults(seed, faultLimit)
 		run(source, cluster)
 		require.False(t, t.Failed(), "seed %d", seed)

@@ -50,13 +50,6 @@ func (r registerTable) applyOperation(t *testing.T, operation *pb.Operation) (re
 // applyRecordOperation applies operation number of request as a store does. failures has the record's earlier conflicts.
 func (r registerTable) applyRecordOperation(t *testing.T, request *pb.WriteRequest, number int, failures *withholding.Failures) (result *pb.WriteResult) {
 	operation := request.Operations[number-1]
-	if request.ClusterVersion < uint32(version.Version2) {
-		var err error
-		assert.False(t, operation.IsWithheld || operation.RequiresStoredValue || operation.IgnoresEqualLists, "a node of cluster version 1 refuses %v", operation)
-		r[getRowID(operation)], result, err = register.MergeVersion4(r[getRowID(operation)], operation, 1)
-		assert.NoError(t, err)
-		return result
-	}
 	result = r.applyOperation(t, document.RestrictOperation(operation, number, failures))
 	if failure, hasFailed := document.DescribeFailure(operation, number, result); hasFailed {
 		failures.AddFailure(failure)
@@ -103,7 +96,7 @@ type simulatedCluster struct {
 	afterOperation func()
 	// configuration is shared by all maps.
 	configuration *pb.Configuration
-	// Once finalizedRecordCount is positive and that many records have arrived, the partitions have cluster version 2, whatever the maps say.
+	// Once finalizedRecordCount is positive and that many records have arrived, the partitions have cluster version 3, whatever the maps say.
 	finalizedRecordCount int
 
 	mutex       sync.Mutex
@@ -116,7 +109,7 @@ type simulatedCluster struct {
 
 func newSimulatedCluster(t *testing.T) *simulatedCluster {
 	c := &simulatedCluster{t: t, registers: registerTable{}, drawFault: func(*pb.WriteRequest) recordFault { return noFault }, afterOperation: func() {}}
-	c.configuration = &pb.Configuration{ClusterVersion: uint32(version.Version2)}
+	c.configuration = &pb.Configuration{ClusterVersion: uint32(version.Min)}
 	c.splitAt(math.MaxUint64 / 2)
 	c.known = c.actual
 	return c
@@ -138,20 +131,13 @@ func (c *simulatedCluster) splitAt(boundary uint64) {
 }
 
 func (c *simulatedCluster) newWriter() *Writer {
-	return &Writer{sendRecord: c.handleRecord, checkRevocation: c.checkRevocation, readContent: c.readContent, config: Config{
+	return &Writer{sendRecord: c.handleRecord, readContent: c.readContent, config: Config{
 		WaitForMap: func(context.Context) (*clustermap.Map, error) { return c.known, nil },
 		LearnSplits: func(context.Context, []*clustermap.Partition) (hasLearned bool) {
 			hasLearned, c.known = c.known != c.actual, c.actual
 			return hasLearned
 		},
 	}}
-}
-
-func (c *simulatedCluster) checkRevocation(_ context.Context, _ keyspace.PartitionID, operation *pb.Operation) (revocationCheck, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	state := c.registers[getRowID(operation)]
-	return revocationCheck{state.MayRevoke(operation), max(state.ACL.Version, state.Membership.Version)}, nil
 }
 
 func (c *simulatedCluster) readContent(_ context.Context, _ keyspace.PartitionID, org, id string, _ int64) (storedContent, error) {
@@ -178,7 +164,7 @@ func (c *simulatedCluster) handleRecord(_ context.Context, request *pb.WriteRequ
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.recordCount++
-	if c.finalizedRecordCount > 0 && c.recordCount >= c.finalizedRecordCount && request.ClusterVersion == 1 {
+	if c.finalizedRecordCount > 0 && c.recordCount >= c.finalizedRecordCount && request.ClusterVersion < uint32(version.Version3) {
 		return outcome, apierror.New(apierror.UpgradeBlocked, "simulated finalization")
 	}
 	fault, operationCount := c.drawFault(request), len(request.Operations)

@@ -18,7 +18,6 @@ func (r *Request) GetError() error { return r.err }
 
 // restrictStep returns what remains of s after the failed lines, which can be nothing. It requires mutex.
 func (f *failureTracker) restrictStep(s step) (_ step, mustWrite bool) {
-	f.promoteConflict(s.line)
 	if s.operation.Acl != nil && s.operation.Acl.Version < f.omittedACLVersions[s.key] {
 		// The newer ACL is of an earlier window, which precedesACL does not cover.
 		failure, _ := document.DescribeFailure(s.operation, s.line.Number-1, nil)
@@ -44,8 +43,6 @@ func (f *failureTracker) addFailedLine(s *step, result *pb.WriteResult) {
 	case !hasFailed:
 	case s.isSubstitute || len(s.operation.RefusedEdits) > len(s.line.Operation.RefusedEdits) && result.Outcome == pb.Outcome_OUTCOME_CONTENT_REQUIRED:
 		f.conflictingRefusals.AddFailure(failure)
-	case f.isFromEarlierClient && result.Outcome != pb.Outcome_OUTCOME_CONTENT_REQUIRED:
-		f.protectedConflicts.AddFailure(failure)
 	case result.Outcome == pb.Outcome_OUTCOME_CONTENT_REQUIRED:
 		s.line.Err = apierror.New(apierror.Withheld, "an edit in refused_edits repeats a version with other content")
 		fallthrough
@@ -56,9 +53,6 @@ func (f *failureTracker) addFailedLine(s *step, result *pb.WriteResult) {
 
 // setWithheldError follows the last attempt of line, which may have been refused before an earlier line failed.
 func (r *Request) setWithheldError(line *Line) {
-	if line.Err != nil {
-		r.failures.promoteConflict(line)
-	}
 	failure, mustFollow := r.failures.failedLines.FindFailure(document.DescribeLine(line.Operation, line.Number))
 	switch canRevoke := line.Operation.Acl != nil || isMembership(line.Operation); {
 	case !mustFollow && line.isWithheld && line.Err == nil:

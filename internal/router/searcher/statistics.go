@@ -16,7 +16,7 @@ func (s *Searcher) FetchStatistics(ctx context.Context, query *pb.SearchRequest)
 	orgRange := keyspace.GetOrgRange(query.Org)
 	var scheme *analysis.Scheme
 	reply, err := followGenerationChanges(ctx, query, func() (*pb.PartitionStatistics, error) {
-		reply, err := followMapChanges(ctx, s, query, func(current *clustermap.Map, query *pb.SearchRequest) (*pb.PartitionStatistics, error) {
+		reply, err := followMapChanges(ctx, s, query, func(current *clustermap.Map) (*pb.PartitionStatistics, error) {
 			return s.newDistributedSearch(ctx, current.FindPartitions(orgRange), query).CollectStatistics(s.guessGenerationID(query))
 		})
 		if err == nil {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -80,14 +79,14 @@ func TestNoGrantPassesAnInvalidOrConflictingLine(t *testing.T) {
 	}
 }
 
-func TestWithheldLinesOfClusterVersion1CloseOnlyWhatTheyRevoke(t *testing.T) {
+func TestDataOfVersion1IsFinalizedAndWithholdsLines(t *testing.T) {
 	testcluster.RunInParallel(t)
 	directory := extractArchive(t, filepath.Join(archiveDirectory, "v0.1.0.zip"))
 	runCommand(t, 0, "credentials", "create", filepath.Join(directory, localcluster.CredentialsDirectoryName))
 	f := startSingleNode(t, testcluster.GetBinary(t), directory)
 	status, err := callUntilAnswered(f.ctx, func() (*client.UpgradeStatus, error) { return f.api.GetUpgradeStatus(f.ctx) })
 	require.NoError(t, err)
-	require.EqualValues(t, 1, status.Version)
+	require.EqualValues(t, 2, status.Version)
 	org := f.newOrganization("withheld")
 	formatMembership := func(op, user string, version int) string {
 		return fmt.Sprintf(`"op":"%s_member","group":"agents","principal":"user:%s","version":%d`, op, user, version)
@@ -101,38 +100,6 @@ func TestWithheldLinesOfClusterVersion1CloseOnlyWhatTheyRevoke(t *testing.T) {
 	require.Equal(t, slices.Repeat([]int{http.StatusFailedDependency}, 5), statuses[1:])
 	org.requireReaders("t-1", "ann")
 	org.requireListedRegisters("acl t-2", "membership agents")
-}
-
-func TestEarlierImportCanRepeatAnACLAfterAConflict(t *testing.T) {
-	f := startParallelFixture(t, localcluster.Config{RouterCount: 1, PartitionCount: 1})
-	checkACLAfterConflict(f, f.newOrganization("direct"), earlierClientTransport{})
-	checkACLAfterConflict(f, f.newOrganization("proxied"), earlierClientTransport{isProxied: true})
-}
-
-func checkACLAfterConflict(f *fixture, org *organization, transport earlierClientTransport) {
-	t := f.t
-	org.writeOrgLines(secretFields)
-	const grant = allowEveFields + `,"refused_edits":[{"version":1,"content_hash":"99"}]`
-	require.Equal(t, []int{http.StatusFailedDependency}, org.writeOrgLines(grant))
-	earlierClient := client.New(f.GetRouterURLs(), f.Token, client.WithHTTPClient(&http.Client{Transport: transport}))
-	response, err := earlierClient.WriteBulkLines(f.ctx, []byte(org.formatOrgLines(grant)))
-	require.NoError(t, err)
-	require.False(t, response.Errors, "%+v", response.Items)
-	org.requireReaders("t-1")
-	org.writeOrgLines(redactionFields + "2")
-	org.requireReaders("t-1", "eve")
-}
-
-// earlierClientTransport sends the headers of the Go client of 5489277e. With isProxied, they are a proxy's.
-type earlierClientTransport struct{ isProxied bool }
-
-func (e earlierClientTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	request = request.Clone(request.Context())
-	if request.Header.Del("User-Agent"); e.isProxied {
-		request.Header.Set("User-Agent", "proxy")
-	}
-	request.Header.Del(api.WithholdingHeader)
-	return (&http.Transport{DisableCompression: !e.isProxied, DisableKeepAlives: true}).RoundTrip(request)
 }
 
 func TestNoRepeatedMistakeUndoesARepair(t *testing.T) {

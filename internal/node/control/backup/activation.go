@@ -8,7 +8,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/repository"
-	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/node/control/restore"
 )
 
@@ -92,7 +91,6 @@ func getLoadedBackupKey(running *pb.Restore) loadedBackupKey {
 }
 
 // hasFailedActivation reports whether running was to open with a later backup than its last complete one, and could not load that.
-// At cluster version 1, it can be a standby after a planned move.
 func hasFailedActivation(running *pb.Restore) bool {
 	source := running.Source
 	return source.GetActivates() && source.Failure != "" && running.LastBackup != nil && source.Sequence > running.LastBackup.Sequence
@@ -120,10 +118,6 @@ func (c *Coordinator) activateLoadedBackup(ctx context.Context, loaded *pb.Resto
 		needsBuild = true
 	case err != nil:
 		warning = joinWarnings(warning, describeEarlierRoute(loaded, describeFailure(err)))
-	case needsBuild && loaded.Source.Activates && version.GetVersion(c.Restores.Watcher.GetMap().Configuration) < version.Version2:
-		// At cluster version 1, a standby has such a source during a planned move, which waits for no build.
-		c.immediateActivations.Store(getLoadedBackupKey(loaded), true)
-		needsBuild, warning = false, joinWarnings(warning, describeEarlierRoute(loaded, "a build is unfinished"))
 	}
 	updated, err := c.Restores.UpdateMap(ctx, func(next *pb.ClusterMap) error {
 		running := findRestore(next, loaded.Id)

@@ -60,7 +60,7 @@ func newFixture(t *testing.T) *fixture {
 	opener, pool, logger := repository.NewOpener([]repository.Location{root}), network.NewPool(), slog.New(slog.DiscardHandler)
 	placement := &pb.Placement{NodeIds: []uint64{1, 2, 3}}
 	first := &pb.ClusterMap{
-		ClusterId: pool.GetClusterID(), Version: 1, Control: placement, Configuration: &pb.Configuration{ClusterVersion: uint32(version.Version2)},
+		ClusterId: pool.GetClusterID(), Version: 1, Control: placement, Configuration: &pb.Configuration{ClusterVersion: uint32(version.Min)},
 		Partitions: []*pb.PartitionInfo{{Id: 1, Range: keyspace.FullRange.Encode(), Placement: placement}},
 	}
 	for _, id := range placement.NodeIds {

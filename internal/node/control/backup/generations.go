@@ -5,7 +5,6 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/repository"
-	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 // mirrorGenerations takes the cluster a step toward the generations and the route of manifest, which must be that of the last complete backup of current.
@@ -28,7 +27,7 @@ func (c *Coordinator) mirrorGenerations(ctx context.Context, current *pb.Restore
 // applyManifestRoute is MirrorGenerations for the backup with position, and keeps in next what a repetition needs.
 func (c *Coordinator) applyManifestRoute(next *pb.ClusterMap, manifest *pb.BackupManifest, position string) (isComplete bool, err error) {
 	isComplete, err = c.MirrorGenerations(next, manifest)
-	if next.PendingRoute = nil; !isComplete && version.GetVersion(next.Configuration) >= version.Version2 {
+	if next.PendingRoute = nil; !isComplete {
 		route := &pb.BackupManifest{Configuration: manifest.Configuration.CloneVT(), IsRolledBack: manifest.IsRolledBack, KeepsRejectedTarget: manifest.KeepsRejectedTarget}
 		next.PendingRoute = &pb.PendingRoute{Position: position, Manifest: route}
 	}

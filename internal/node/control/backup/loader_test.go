@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -71,9 +70,6 @@ func TestLineIndexesDoNotDependOnErasedLines(t *testing.T) {
 		require.EqualValues(t, 1<<lineCountBits, second.GetFirstLineIndex())
 		require.Equal(t, 1<<lineCountBits|remainingCount, second.Record.CompleteIndex)
 	}
-	// An upload that began with the numbering of cluster version 1 starts again.
-	plan.hasFixedIndexes = false
-	require.NotEqual(t, plan.upload.Fingerprint, plan.computeFingerprint())
 }
 
 func TestCallAvoidsNodesWithoutTheRepository(t *testing.T) {
@@ -239,29 +235,6 @@ func TestLaterErasuresAddNoWaitForABuild(t *testing.T) {
 		f.MirrorGenerations = func(*pb.ClusterMap, *pb.BackupManifest) (bool, error) { return true, nil }
 		require.True(t, isReady())
 	}
-}
-
-func TestPlannedMoveWaitsForNoBuildAtClusterVersion1(t *testing.T) {
-	f := newFixture(t)
-	f.addLoadedRestore(&pb.RestoreSource{Url: f.url, Follows: true}, false)
-	f.addBackup(2, 1, 0)
-	f.updateMap(func(next *pb.ClusterMap) { next.Configuration.ClusterVersion = 1 })
-	_, err := f.activateNamedBackup(2)
-	require.NoError(t, err)
-	f.updateMap(func(next *pb.ClusterMap) {
-		loaded := next.Configuration.Restores[0]
-		loaded.LastBackup.Sequence, loaded.Position = 2, cut.FormatPosition(2, f.Pool.GetClusterID())
-	})
-	l := &loader{job: f.newJob(), restoreID: "standby", source: f.getStandby().Source}
-	isCurrent, err := l.loadNextBackups(t.Context(), f.getStandby())
-	require.NoError(t, err)
-	assert.True(t, isCurrent, "the loader waits for the build")
-
-	f.immediateActivations.Clear() // The controller has changed.
-	activated, err := f.requestActivation()
-	require.NoError(t, err)
-	require.Equal(t, pb.RestorePhase_RESTORE_PHASE_ACTIVATING, activated.Phase)
-	require.Contains(t, activated.Warning, "the route may be older")
 }
 
 func TestActivationWarnsOfAPrunedManifest(t *testing.T) {

@@ -15,7 +15,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/repository"
 	"github.com/genswitch/genswitch/internal/cluster/cut"
-	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 const (
@@ -34,9 +33,6 @@ type uploadPlan struct {
 	firstSequence uint64
 	streams       []chunkStream
 	erasedOrgs    []string
-	// hasFixedIndexes means that all attempts give a line the same index, even if an erasure empties other lines between them.
-	// The nodes of cluster version 1 add the number of lines that earlier chunks have sent.
-	hasFixedIndexes bool
 	// omitsLostErasures lets the upload end although an erasure record is damaged.
 	omitsLostErasures bool
 }
@@ -79,7 +75,7 @@ func (j *job) planUpload(ctx context.Context, current *pb.Restore, target *pb.Ba
 func (j *job) newPlan(current *pb.Restore, sequence uint64, startTime int64, position string, firstSequence uint64) *uploadPlan {
 	return &uploadPlan{
 		upload:   &pb.RestoreUpload{FormatVersion: backup.CutVersion, After: current.Position, Sequence: sequence, StartTime: startTime},
-		position: position, firstSequence: firstSequence, hasFixedIndexes: version.GetVersion(j.Restores.Watcher.GetMap().Configuration) >= version.Version2,
+		position: position, firstSequence: firstSequence,
 	}
 }
 
@@ -169,9 +165,8 @@ func divideIntoStreams(scope keyspace.Range, chunks []*pb.ChunkLocation) (stream
 // computeFingerprint covers all that decides the stream and the index of a line.
 func (p *uploadPlan) computeFingerprint() string {
 	var hasher xxh3.Hasher
-	if p.hasFixedIndexes {
-		_, _ = fmt.Fprintln(&hasher, "fixed indexes")
-	}
+	// An unfinished upload of cluster version 1, whose lines have other indexes, lacks this line and so starts again.
+	_, _ = fmt.Fprintln(&hasher, "fixed indexes")
 	for _, stream := range p.streams {
 		_, _ = fmt.Fprintln(&hasher, stream.keys) // A Hasher never fails.
 		for _, location := range stream.chunks {

@@ -55,11 +55,8 @@ func (c *Coordinator) ChangeBackupSchedules(ctx context.Context, request *pb.Cha
 }
 
 func (c *Coordinator) setSchedule(ctx context.Context, schedule *pb.BackupSchedule, identity *pb.CommandIdentity) error {
-	current, readErr := c.Restores.ReadMap(ctx)
 	location, refusal := repository.ParseLocation(schedule.Url)
-	if err := cmp.Or(readErr, refusal); err != nil {
-		return err
-	} else if err := requireSequence(current, identity); err != nil {
+	if err := cmp.Or(refusal, requireSequence(identity)); err != nil {
 		return err
 	}
 	if schedule.Url = location.String(); schedule.IntervalSeconds > 0 {

@@ -120,14 +120,12 @@ func (l *loader) loadStream(ctx context.Context, current *pb.Restore, plan *uplo
 	lineCount = resumeIndex % (1 << lineCountBits)
 	for chunkIndex := resumeIndex >> lineCountBits; chunkIndex < uint64(len(stream.chunks)); chunkIndex++ {
 		reply, err := callReplica(ctx, l.nodes, targetKey, pb.ChunksClient.LoadChunk, func(keyspace.PartitionID) *pb.LoadChunkRequest {
-			request := &pb.LoadChunkRequest{
+			return &pb.LoadChunkRequest{
 				Location: stream.chunks[chunkIndex], Range: stream.keys.Encode(), SourceOrg: current.Source.Org, TargetOrg: current.Org,
 				Record: &pb.RestoreRecord{RestoreId: l.restoreID, UploadNumber: current.UploadNumber, Stream: streamIndex, CompleteIndex: chunkIndex<<lineCountBits | lineCount},
+				// All attempts give a line the same index, even if an erasure empties other lines between them.
+				FirstLineIndex: new(chunkIndex << lineCountBits),
 			}
-			if plan.hasFixedIndexes {
-				request.FirstLineIndex = new(chunkIndex << lineCountBits)
-			}
-			return request
 		})
 		if err != nil {
 			return 0, err
@@ -182,9 +180,7 @@ func (l *loader) sendErasures(ctx context.Context, current *pb.Restore, plan *up
 	for _, org := range recorded {
 		batch.Lines = append(batch.Lines, &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: cmp.Or(current.Org, org)})
 	}
-	if plan.hasFixedIndexes {
-		batch.Record.CompleteIndex = uint64(len(batch.Lines)) << lineCountBits
-	}
+	batch.Record.CompleteIndex = uint64(len(batch.Lines)) << lineCountBits
 	batch.FirstIndex = batch.Record.CompleteIndex
 	return recorded, retryTransientErrors(ctx, func() error { return batch.InstallWithRetries(ctx, l.Restores.Dispatcher, l.Restores.Watcher) })
 }

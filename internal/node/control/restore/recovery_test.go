@@ -42,14 +42,14 @@ func TestPartOfABackupCannotBeActivatedAfterARecovery(t *testing.T) {
 	}
 }
 
-func TestEndOfARestoreUsesNewFieldsOnlyFromVersion2(t *testing.T) {
-	for _, clusterVersion := range []version.Version{1, version.Version2} {
+func TestEndOfARestoreNamesOnlyAWorkRevisionThatPartitionsRecord(t *testing.T) {
+	for _, clusterVersion := range []version.Version{1, version.Min} {
 		m, restore := newReceivingRestore(t)
 		m.Configuration.ClusterVersion, m.Configuration.Revision = uint32(clusterVersion), 7
-		require.NoError(t, commitUpload(m.Configuration, restore, fullCommit, &pb.UploadProgress{LineCount: 10}, 1))
-		require.NoError(t, requestCancellation(m.Configuration, restore))
+		require.NoError(t, commitUpload(restore, fullCommit, &pb.UploadProgress{LineCount: 10}, 1))
+		require.NoError(t, requestCancellation(restore))
 		finishPhase(m, restore, m.Configuration, newReplies(0))
-		require.Equal(t, clusterVersion > 1, restore.KeepsStagedErasures)
+		require.True(t, restore.KeepsStagedErasures)
 		require.Len(t, m.Configuration.RestoreEnds, int(clusterVersion-1))
 	}
 }
@@ -99,7 +99,7 @@ func TestSecondRecoveryRepeatsACancellationOnlyForItsOwnPartitions(t *testing.T)
 	for _, addsPartition := range []bool{false, true} {
 		m := &pb.ClusterMap{Configuration: &pb.Configuration{}, EndedRestores: []*pb.Restore{{Id: "active", Phase: phaseActive}}}
 		adoptClosedScope(m, &pb.RestoreProgress{RestoreId: "active"}, nil, nil)
-		require.NoError(t, requestCancellation(m.Configuration, m.Configuration.Restores[0]))
+		require.NoError(t, requestCancellation(m.Configuration.Restores[0]))
 		orphans := []*pb.RestoreProgress{{RestoreId: m.Configuration.Restores[0].Id}}
 		if addsPartition {
 			orphans = append(orphans, &pb.RestoreProgress{RestoreId: "active"})
@@ -163,7 +163,7 @@ func TestOutdatedMembershipsCannotBeActivatedAfterARecovery(t *testing.T) {
 }
 
 func TestConfigurationKeepsTheEndsOfListedActivations(t *testing.T) {
-	m := &pb.ClusterMap{Configuration: &pb.Configuration{ClusterVersion: uint32(version.Version2)}}
+	m := &pb.ClusterMap{Configuration: &pb.Configuration{ClusterVersion: uint32(version.Min)}}
 	for index := range 2 * maxEndedCount {
 		endRestore(m, &pb.Restore{Id: strconv.Itoa(index)}, m.Configuration, []pb.RestorePhase{phaseCanceled, phaseActive}[index%2])
 		m.DeliveredConfiguration = m.Configuration.CloneVT()

@@ -192,7 +192,7 @@ func startUpload(restore *pb.Restore, start *pb.RestoreUploadStart) error {
 }
 
 // commitUpload advances the restore's position, if received is all lines of the upload.
-func commitUpload(configuration *pb.Configuration, restore *pb.Restore, commit *pb.RestoreCommit, received *pb.UploadProgress, unixTime int64) error {
+func commitUpload(restore *pb.Restore, commit *pb.RestoreCommit, received *pb.UploadProgress, unixTime int64) error {
 	switch err := CheckTakesUploads(restore); {
 	case commit.UploadNumber == restore.UploadNumber && restore.Upload == nil && commit.Position == restore.Position && !isCanceled(restore):
 		return nil
@@ -208,7 +208,7 @@ func commitUpload(configuration *pb.Configuration, restore *pb.Restore, commit *
 	}
 	restore.Phase, restore.LastBackup, restore.Upload, restore.Position, restore.CommitTime = phaseApplying, restore.Upload, nil, commit.Position, unixTime
 	restore.BackupCount++
-	if restore.LineCount += commit.LineCount; commit.LineCount > 0 && version.GetVersion(configuration) >= version.Version2 {
+	if restore.LineCount += commit.LineCount; commit.LineCount > 0 {
 		restore.LastNonemptyUploadNumber = commit.UploadNumber
 	}
 	return nil
@@ -232,11 +232,11 @@ func RequestActivation(restore *pb.Restore) error {
 	return nil
 }
 
-func requestCancellation(configuration *pb.Configuration, restore *pb.Restore) error {
+func requestCancellation(restore *pb.Restore) error {
 	if restore.Phase == phaseActive {
 		return newConflict("restore %q is active, so it cannot be canceled", restore.Id)
 	} else if !isCanceled(restore) {
-		restore.KeepsStagedErasures = restore.Phase == phaseApplying && version.GetVersion(configuration) >= version.Version2
+		restore.KeepsStagedErasures = restore.Phase == phaseApplying
 		restore.Phase, restore.Upload, restore.IsActivationRequested, restore.Failure = phaseCanceling, nil, false, ""
 	}
 	return nil
@@ -288,7 +288,7 @@ func endRestore(next *pb.ClusterMap, restore *pb.Restore, worked *pb.Configurati
 		ended, _ := findRestore(next, end.RestoreId) // It is nil once the map has forgotten the restore.
 		return !slices.Contains(next.Configuration.EndedRestoreIds, end.RestoreId) && ended.GetPhase() != phaseActive
 	})
-	if version.GetVersion(worked) >= version.Version2 {
+	if !version.IsVersion1(worked) { // Otherwise the partitions have recorded no WorkRevision.
 		end := &pb.RestoreEnd{RestoreId: restore.Id, WorkRevision: worked.Revision, IsActivated: phase == phaseActive, Org: restore.Org}
 		next.Configuration.RestoreEnds = append(next.Configuration.RestoreEnds, end)
 	}

@@ -36,7 +36,7 @@ var fullCommit = &pb.RestoreCommit{UploadNumber: 1, LineCount: 10, Position: "fu
 
 func newStandby(t *testing.T) (*pb.ClusterMap, *pb.Restore) {
 	m, restore := newReceivingRestore(t)
-	require.NoError(t, commitUpload(m.Configuration, restore, fullCommit, &pb.UploadProgress{LineCount: 10}, 1))
+	require.NoError(t, commitUpload(restore, fullCommit, &pb.UploadProgress{LineCount: 10}, 1))
 	finishPhase(m, restore, m.Configuration, newReplies(4, 6))
 	require.Equal(t, phaseIdle, restore.Phase)
 	return m, restore
@@ -44,7 +44,7 @@ func newStandby(t *testing.T) (*pb.ClusterMap, *pb.Restore) {
 
 func TestIncompleteUploadIsNeitherCommittedNorActivated(t *testing.T) {
 	_, restore := newReceivingRestore(t)
-	require.ErrorContains(t, commitUpload(nil, restore, fullCommit, &pb.UploadProgress{LineCount: 9}, 1), "have 9 lines of upload 1, expected 10")
+	require.ErrorContains(t, commitUpload(restore, fullCommit, &pb.UploadProgress{LineCount: 9}, 1), "have 9 lines of upload 1, expected 10")
 	require.ErrorContains(t, RequestActivation(restore), "no complete backup")
 	require.ErrorContains(t, startUpload(restore, newUpload(2, "", "full.c")), "no full backup yet")
 }
@@ -61,7 +61,7 @@ func TestStandbyTakesOnlyTheNextIncrementOfItsChain(t *testing.T) {
 	} {
 		require.ErrorContains(t, startUpload(restore, start), expected)
 	}
-	require.NoError(t, commitUpload(nil, restore, fullCommit, nil, 2))
+	require.NoError(t, commitUpload(restore, fullCommit, nil, 2))
 	require.True(t, before.EqualVT(restore))
 	require.NoError(t, startUpload(restore, newUpload(2, "", "full.c")))
 }
@@ -70,7 +70,7 @@ func TestActivationWaitsForTheCommittedIncrement(t *testing.T) {
 	m, restore := newStandby(t)
 	require.NoError(t, startUpload(restore, newUpload(2, "", "full.c")))
 	finishPhase(m, restore, m.Configuration, newReplies(4, 6))
-	require.NoError(t, commitUpload(nil, restore, &pb.RestoreCommit{UploadNumber: 2, LineCount: 2, Position: "next.c"}, &pb.UploadProgress{LineCount: 2}, 1))
+	require.NoError(t, commitUpload(restore, &pb.RestoreCommit{UploadNumber: 2, LineCount: 2, Position: "next.c"}, &pb.UploadProgress{LineCount: 2}, 1))
 	require.ErrorContains(t, startUpload(restore, newUpload(3, "", "next.c")), "still applying")
 	require.NoError(t, RequestActivation(restore))
 	require.Equal(t, phaseApplying, restore.Phase)
@@ -83,7 +83,7 @@ func TestActivationWaitsForTheCommittedIncrement(t *testing.T) {
 
 	require.NoError(t, addRestore(m, "r", &pb.RestoreCreation{Org: ""}, 0))
 	require.NoError(t, RequestActivation(restore))
-	require.ErrorContains(t, requestCancellation(m.Configuration, restore), "is active")
+	require.ErrorContains(t, requestCancellation(restore), "is active")
 	require.ErrorContains(t, startUpload(restore, newUpload(3, "", "next.c")), "has been activated")
 	require.Empty(t, m.Configuration.Restores)
 }
@@ -94,7 +94,7 @@ func TestActivationFailsIfPartitionsHaveLostLines(t *testing.T) {
 	finishPhase(m, restore, m.Configuration, newReplies(4, 0))
 	require.Contains(t, restore.Failure, "have 4 lines of the restore, expected 10")
 	require.Empty(t, m.Configuration.EndedRestoreIds)
-	require.NoError(t, requestCancellation(m.Configuration, restore))
+	require.NoError(t, requestCancellation(restore))
 	finishPhase(m, restore, m.Configuration, newReplies(0, 0))
 	require.Equal(t, phaseCanceled, restore.Phase)
 }

@@ -16,8 +16,6 @@ type columnKey struct {
 	attribute string
 	// partIndex selects a part of the sort keys.
 	partIndex int
-	// isVersion1 is that of their attribute.SortOrder.
-	isVersion1 bool
 }
 
 type columnKind int
@@ -56,7 +54,7 @@ func newGroupColumn(view *catalog.View, name string) column {
 }
 
 func newKeyColumn(view *catalog.View, name string, order *attribute.SortOrder, partIndex int) column {
-	key := columnKey{ascendingKeyColumn, name, partIndex, order.IsVersion1}
+	key := columnKey{ascendingKeyColumn, name, partIndex}
 	if order.IsDescending {
 		key.kind = descendingKeyColumn
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
 
@@ -34,8 +33,6 @@ type periodCounter struct {
 	periods        []period
 	indexesByStart map[int64]uint32
 	nonEmptyCount  int
-	// countsText means that a string which is no timestamp counts in the period whose range, as a filter, has it.
-	countsText bool
 	// work is that of the current block beyond its cells, in the units of search.Lookup.AddWork.
 	work *int
 }
@@ -47,7 +44,7 @@ func (l *matchList) countPeriods(facet *pb.RangeFacet) (*pb.RangeCounts, error) 
 		return nil, apierror.New(apierror.InvalidRequest, "range_facets.%s: %v", facet.Attribute, err)
 	}
 	l.table.reset(maxMemoCount)
-	c := periodCounter{calendar: calendar, firstIndexes: &l.table, indexesByStart: map[int64]uint32{}, countsText: !search.IsVersion1(l.Request), work: &l.blockWork}
+	c := periodCounter{calendar: calendar, firstIndexes: &l.table, indexesByStart: map[int64]uint32{}, work: &l.blockWork}
 	c.periods = []period{{endPrefix: attribute.MultipleElementsFlag, count: 1}}
 	reader := l.Documents.NewAttributeReader(facet.Attribute)
 	for block := range l.readColumn(newPrefixColumn(l.Documents, facet.Attribute), &l.matches) {
@@ -74,9 +71,10 @@ func (c *periodCounter) addBlock(block *columnBlock, reader catalog.AttributeRea
 				continue
 			}
 			for element := range attribute.ListElements(reader.GetValue(ordinal)) {
-				if c.addTimestamp(attribute.KeyPrefix(order.BuildKeyPart(element, 0)), ordinal) || !c.countsText {
+				if c.addTimestamp(attribute.KeyPrefix(order.BuildKeyPart(element, 0)), ordinal) {
 					continue
 				}
+				// A string that is no timestamp counts in the period whose range, as a filter, has it.
 				*c.work += workPerText
 				if preceding, isFound := c.calendar.FindPrecedingPrefix(element); isFound {
 					c.addTimestamp(preceding, ordinal)

@@ -39,7 +39,7 @@ func (l *matchList) fillPage(page search.Page, limit int) error {
 		page.OfferTies(nil, &l.matches)
 		return nil
 	}
-	order := attribute.SortOrder{IsDescending: sort.Descending, IsVersion1: search.IsVersion1(l.Request)}
+	order := attribute.SortOrder{IsDescending: sort.Descending}
 	f := &pageFiller{l, page, limit, sort.Attribute, order, l.Documents.NewAttributeReader(sort.Attribute)}
 	f.offerInOrder(&l.matches, 0, l.Request.After.GetSortKey())
 	return l.err

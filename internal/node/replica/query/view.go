@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -13,7 +12,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/rollout"
 	"github.com/genswitch/genswitch/internal/cluster/version"
-	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
@@ -122,6 +120,10 @@ type view struct {
 
 // pinViews sets c.views. It holds no slot, because it may wait for the indexer.
 func (c *call) pinViews(guessedID uint64) error {
+	// A router of the previous release sends version 1 for an earlier cursor, or before its cluster's finalization. 0 is unset.
+	if c.request.QueryVersion == 1 {
+		return apierror.New(apierror.ReplicaNotReady, "query version is 1, expected at least %d: start again at the first page", version.Min)
+	}
 	c.views = make([]view, len(c.replicas))
 	start := time.Now()
 	defer func() { c.config.Metrics.index.Observe(time.Since(start).Seconds()) }()
@@ -143,9 +145,6 @@ func (c *call) pinViews(guessedID uint64) error {
 			if v.generation, err = current.selectGeneration(c.request, guessedID); v.generation == nil {
 				return err
 			}
-			if err := v.checkQueryVersion(c.request); err != nil {
-				return err
-			}
 			maxWait := max(MaxFreshnessWait-time.Since(start), splitFreshnessWait-time.Since(v.SplitTime))
 			token := keyspace.Timestamp(c.reads[i].MinTimestamp)
 			v.View, err = v.generation.GetIndex(org).PinViewFrom(c.ctx, org, token, current.Clock, maxWait)
@@ -164,17 +163,6 @@ func (c *call) pinViews(guessedID uint64) error {
 		} else if err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// checkQueryVersion refuses a request from a router that has missed the finalization, if the scores of version 1 would reveal an attribute outside its scope.
-func (v *view) checkQueryVersion(request *pb.SearchRequest) error {
-	if len(request.AttributeScope) == 0 || !search.IsVersion1(request) || version.GetVersion(v.Configuration) < version.Version2 {
-		return nil
-	}
-	if recency := v.generation.GetScheme(request.Org).Scorer.Recency; recency.Attribute != "" && recency.Boost > 0 && !slices.Contains(request.AttributeScope, recency.Attribute) {
-		return apierror.New(apierror.UpgradeBlocked, "the router has not received the cluster map of `genswitch upgrade finalize` yet: repeat the request")
 	}
 	return nil
 }

@@ -111,7 +111,7 @@ func closeEmptyScope(reader store.Reader, partition *pb.StoredPartition, progres
 
 // getWorkRevision returns the WorkRevision of a partition that has no work left in configuration.
 func getWorkRevision(configuration *pb.Configuration) uint64 {
-	if version.GetVersion(configuration) < version.Version2 {
+	if version.IsVersion1(configuration) {
 		return 0
 	}
 	return configuration.Revision
