@@ -130,6 +130,8 @@ are those of the commit and machine that an entry describes.
 | Entry | Question |
 | --- | --- |
 | [Splits](splits.md) | How does a partition split while it serves? |
+| [Partition sizes](partition-sizes.md) | How many partitions should an organization have, whatever the order of its load? |
+| [Readers](readers.md) | When does a partition get a read-only replica? |
 | [Placement](placement.md) | Which replica moves, and when is it ready? |
 | [Coordination](coordination.md) | What do idle groups, the map and the controller cost with many nodes? |
 | [Failover](failover.md) | What do queries see when a node is killed, paused, slowed or restarted? |

@@ -32,8 +32,8 @@ func (f *partitioningFlags) registerFlags(command *cobra.Command) {
 }
 
 func (f *splitLimitFlags) registerFlags(command *cobra.Command) {
-	command.Flags().Uint32Var(&f.splitMiB, "split-mib", 0, "split a partition that has more than `N` MiB of data (default a third of a node's, from 1024 to 8192)")
-	command.Flags().Uint32Var(&f.splitDocumentCount, "split-documents", 0, "split a partition that has more than `N` documents (default 500000)")
+	command.Flags().Uint32Var(&f.splitMiB, "split-mib", 0, "split a partition that has more than `N` MiB of data (default 1024 to 16384, by the size of the cluster and of the organization)")
+	command.Flags().Uint32Var(&f.splitDocumentCount, "split-documents", 0, "split a partition that has more than `N` documents (default no limit)")
 	command.Flags().Uint32Var(&f.splitRequestRate, "split-requests", 0, "split a partition if a replica serves `N` writes and searches a second for 30 s (default 10000)")
 }
 

@@ -260,7 +260,7 @@ type PlacementPolicy struct {
 	DeadNodeTimeoutMilliseconds uint64 `protobuf:"varint,1,opt,name=dead_node_timeout_milliseconds,json=deadNodeTimeoutMilliseconds,proto3" json:"dead_node_timeout_milliseconds,omitempty"`
 	// The concurrent moves to, and from, one node.
 	MovesPerNode uint32 `protobuf:"varint,2,opt,name=moves_per_node,json=movesPerNode,proto3" json:"moves_per_node,omitempty"`
-	// The reads per second on each replica above which a partition gets a reader.
+	// The reads per second on a node above which its busy partitions get readers. A search counts as more reads by its duration.
 	HotReadsPerSecond uint32 `protobuf:"varint,3,opt,name=hot_reads_per_second,json=hotReadsPerSecond,proto3" json:"hot_reads_per_second,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -2079,8 +2079,10 @@ type ReplicaStatus struct {
 	VacatingOrg string `protobuf:"bytes,135,opt,name=vacating_org,json=vacatingOrg,proto3" json:"vacating_org,omitempty"`
 	// The most text that one organization has in the partition.
 	LargestOrgBytes uint64 `protobuf:"varint,136,opt,name=largest_org_bytes,json=largestOrgBytes,proto3" json:"largest_org_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The time that searches have run, since the replica was opened.
+	SearchNanoseconds uint64 `protobuf:"varint,137,opt,name=search_nanoseconds,json=searchNanoseconds,proto3" json:"search_nanoseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -2200,6 +2202,13 @@ func (x *ReplicaStatus) GetVacatingOrg() string {
 func (x *ReplicaStatus) GetLargestOrgBytes() uint64 {
 	if x != nil {
 		return x.LargestOrgBytes
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetSearchNanoseconds() uint64 {
+	if x != nil {
+		return x.SearchNanoseconds
 	}
 	return 0
 }
@@ -2548,7 +2557,7 @@ const file_data_proto_rawDesc = "" +
 	"\fis_replaying\x18\t \x01(\bR\visReplaying\x124\n" +
 	"\x16segment_document_count\x18\n" +
 	" \x01(\x04R\x14segmentDocumentCount\x12\"\n" +
-	"\fbytes_shared\x18\x96\x01 \x01(\x04R\vbytesShared\"\x96\x04\n" +
+	"\fbytes_shared\x18\x96\x01 \x01(\x04R\vbytesShared\"\xc6\x04\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
@@ -2564,7 +2573,8 @@ const file_data_proto_rawDesc = "" +
 	"\raudit_failure\x18= \x01(\tR\fauditFailure\x12#\n" +
 	"\rpayload_bytes\x18\x1f \x01(\x04R\fpayloadBytes\x12\"\n" +
 	"\fvacating_org\x18\x87\x01 \x01(\tR\vvacatingOrg\x12+\n" +
-	"\x11largest_org_bytes\x18\x88\x01 \x01(\x04R\x0flargestOrgBytes\"\xca\x01\n" +
+	"\x11largest_org_bytes\x18\x88\x01 \x01(\x04R\x0flargestOrgBytes\x12.\n" +
+	"\x12search_nanoseconds\x18\x89\x01 \x01(\x04R\x11searchNanoseconds\"\xca\x01\n" +
 	"\x11GetStatusResponse\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.genswitch.v1.ReplicaStatusR\breplicas\x12(\n" +
 	"\x10disk_build_bytes\x18\x03 \x01(\x04R\x0ediskBuildBytes\x12-\n" +

@@ -612,6 +612,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.PayloadBytes = m.PayloadBytes
 	r.VacatingOrg = m.VacatingOrg
 	r.LargestOrgBytes = m.LargestOrgBytes
+	r.SearchNanoseconds = m.SearchNanoseconds
 	if rhs := m.Generations; rhs != nil {
 		tmpContainer := make([]*GenerationStatus, len(rhs))
 		for k, v := range rhs {
@@ -1617,6 +1618,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if this.LargestOrgBytes != that.LargestOrgBytes {
+		return false
+	}
+	if this.SearchNanoseconds != that.SearchNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3451,6 +3455,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SearchNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SearchNanoseconds))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.LargestOrgBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LargestOrgBytes))
 		i--
@@ -4429,6 +4440,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.LargestOrgBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LargestOrgBytes))
+	}
+	if m.SearchNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SearchNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9103,6 +9117,25 @@ func (m *ReplicaStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LargestOrgBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 137:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SearchNanoseconds", wireType)
+			}
+			m.SearchNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SearchNanoseconds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -178,15 +178,31 @@ func TestUnknownCorpusEndsBalancedInFewCopysets(t *testing.T) {
 	figures := model.computeFigures()
 	require.Less(t, figures.heaviestRatio, 1.05)
 	require.Less(t, figures.busiestRatio, 1.7)
-	require.Less(t, figures.movedShare, 0.20)
+	require.Less(t, figures.movedShare, 0.25)
 	require.Less(t, figures.partitionsPerQuery, 2.0)
 	require.Less(t, model.getMeanPeerCount(), 3.0)
 
 	// Here many partitions split while they move.
 	model = newGrowthModel(t, 24, 3, 550, 84e9)
 	model.loadCorpus(100, true)
-	require.Less(t, model.computeFigures().heaviestRatio, 1.05)
+	figures = model.computeFigures()
+	require.Less(t, figures.heaviestRatio, 1.05)
+	require.Less(t, figures.partitionsPerQuery, 2.0)
 	require.Less(t, model.getMeanPeerCount(), 3.0)
+}
+
+func TestNodesOfTheLargestOrganizationTakeTheirShareOfData(t *testing.T) {
+	model := newGrowthModel(t, 100, 0, 40_000, 6e12)
+	model.loadCorpus(20, false)
+	require.Less(t, model.computeFigures().heaviestRatio, 1.1)
+}
+
+func TestPartitionsOfAnOrganizationGrowWithItsSquareRoot(t *testing.T) {
+	for orgBytes, expectedCount := range map[float64]int{1.5e9: 1, 5e9: 3, 41e9: 8, 150e9: 16, 500e9: 32} {
+		model := newGrowthModel(t, 100, 0, 1, orgBytes)
+		model.loadCorpus(20, true)
+		require.Len(t, model.decodeMap().FindPartitions(model.orgs[0].keys), expectedCount, "orgBytes=%g", orgBytes)
+	}
 }
 
 func BenchmarkGrowth(b *testing.B) {

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// readRateTimeConstant smooths read rates, so that a burst neither adds nor removes a reader.
-	readRateTimeConstant = 10 * time.Second
 	// buildSlackDivisor bounds the share of a running build that a completed move can add to it.
 	buildSlackDivisor = 10
 	// stalledTargetRetention is for how long a group avoids the target of a move that made no progress.
@@ -44,9 +42,9 @@ func (o *observation) hasHeldMove() bool {
 
 type nodeObservation struct {
 	isUp, isReplaced bool
-	// isSlow is the verdict of slownessTracker.
-	isSlow    bool
-	coreCount uint32
+	// isSlow is the verdict of slownessTracker, and isLate means that the node is slow or on its way there.
+	isSlow, isLate bool
+	coreCount      uint32
 	// downDuration is for how long controllers have found the node unreachable.
 	downDuration time.Duration
 	// freeBytes is 0 if the node did not report it. isDiskFull means that it reported 0.
@@ -72,16 +70,14 @@ type groupObservation struct {
 	stalledTargets []uint64
 	// dataBytes is the result of getDataBytes.
 	textBytes, dataBytes, largestOrgBytes uint64
-	// readRate is in reads per second, over all replicas. It is negative while it is unknown.
-	readRate float64
+	// readLoad is readSample.load.
+	readLoad float64
 }
 
 // groupSample is what the next round needs to know of a group.
 type groupSample struct {
 	commitIndex          uint64
-	readCount            uint64
-	reporterCount        int
-	readRate             float64
+	reads                readSample
 	move                 moveSample
 	textBytes, dataBytes uint64
 	largestOrgBytes      uint64
@@ -173,7 +169,7 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 		}
 		status := s.Nodes[node.ID]
 		result.nodes[uint64(node.ID)] = nodeObservation{
-			isUp: true, isSlow: o.slowness[node.ID].isSlow, coreCount: status.GetCoreCount(),
+			isUp: true, isSlow: o.slowness[node.ID].isSlow, isLate: o.slowness[node.ID].lateDuration > 0, coreCount: status.GetCoreCount(),
 			freeBytes: status.GetDiskBuildBytes(), isDiskFull: status != nil && status.DiskBuildBytes == 0,
 		}
 		for id, info := range descriptions[node.ID] {
@@ -193,10 +189,9 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 	samples := make(map[keyspace.PartitionID]groupSample, len(m.Partitions)+1)
 	for _, group := range m.GetGroups() {
 		leader, previous := leaders[group.ID], o.samples[group.ID]
-		sample := sampleReads(group, descriptions, previous, now.Sub(o.sampleTime))
-		sample.commitIndex = leader.GetCommitIndex()
+		sample := groupSample{commitIndex: leader.GetCommitIndex(), reads: s.sampleReads(group, descriptions, previous.reads, now.Sub(o.sampleTime))}
 		observed := groupObservation{
-			placementVersion: group.PlacementVersion, hasLeader: leader != nil, voters: leader.GetVoters(), readRate: sample.readRate,
+			placementVersion: group.PlacementVersion, hasLeader: leader != nil, voters: leader.GetVoters(), readLoad: sample.reads.load,
 			isSettled: leader != nil && group.ClassifyReplica(clustermap.NodeID(leader.LeaderNodeId), leader).IsHealthy(),
 		}
 		sample.move = previous.move
@@ -224,26 +219,6 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 	}
 	o.downSince, o.samples, o.sampleTime = downSince, samples, now
 	return result
-}
-
-// sampleReads keeps the previous rate if a replica has restarted, appeared or disappeared.
-func sampleReads(group *clustermap.Partition, descriptions clustermap.Descriptions, previous groupSample, elapsed time.Duration) groupSample {
-	sample := groupSample{readRate: previous.readRate}
-	for _, node := range group.GetServingNodes() {
-		if info := descriptions[node.ID][group.ID]; info != nil {
-			sample.readCount, sample.reporterCount = sample.readCount+info.ReadCount, sample.reporterCount+1
-		}
-	}
-	if previous.reporterCount == 0 {
-		sample.readRate = -1
-	} else if sample.reporterCount == previous.reporterCount && sample.readCount >= previous.readCount {
-		rate := float64(sample.readCount-previous.readCount) / elapsed.Seconds()
-		if sample.readRate < 0 {
-			sample.readRate = rate
-		}
-		sample.readRate += (rate - sample.readRate) * elapsed.Seconds() / (elapsed + readRateTimeConstant).Seconds()
-	}
-	return sample
 }
 
 // canTargetAnswer reports whether the target of a move has every generation that queries can name, and

@@ -119,7 +119,7 @@ func newPlanner(next *pb.ClusterMap, observed *observation, movesPerNode int) *p
 }
 
 func (p *planner) assignSearchWeights() {
-	orgWeights := map[uint64]int{}
+	orgWeights, maxSearchWeight := map[uint64]int{}, 0
 	for _, group := range p.groups {
 		if group.hasOrg {
 			orgWeights[group.org] += group.weight
@@ -132,13 +132,20 @@ func (p *planner) assignSearchWeights() {
 		if orgWeight := int(group.largestOrgBytes >> 20); group.isCostlyToSearch() {
 			group.searchWeight += orgWeight * orgWeight / (minPartitionWeight * minPartitionWeight)
 		}
+		maxSearchWeight = max(maxSearchWeight, group.searchWeight)
+	}
+	// A negligible estimate must not keep data away from the nodes of the busiest partitions.
+	for _, group := range p.groups {
+		if group.searchWeight < maxSearchWeight/searchMarginDivisor {
+			group.searchWeight = 0
+		}
 	}
 }
 
 func (p *planner) addGroup(id uint32, placement *pb.Placement) *plannedGroup {
 	group := &plannedGroup{Placement: placement, groupObservation: p.observed.groups[id], id: id}
 	if group.placementVersion != placement.Version {
-		group.groupObservation = groupObservation{textBytes: group.textBytes, dataBytes: group.dataBytes, largestOrgBytes: group.largestOrgBytes, readRate: -1}
+		group.groupObservation = groupObservation{textBytes: group.textBytes, dataBytes: group.dataBytes, largestOrgBytes: group.largestOrgBytes, readLoad: group.readLoad}
 	}
 	if !group.isControl() {
 		group.weight = max(minPartitionWeight, int(group.dataBytes>>20))
@@ -239,9 +246,6 @@ func (p *planner) advanceMoves() {
 func (p *planner) measureLoads() {
 	for _, group := range p.groups[1:] {
 		p.nodesByID[group.NodeIds[0]].leaders.addGroup(group, 1)
-		for _, id := range slices.Concat(group.NodeIds, group.ReaderNodeIds) {
-			p.nodesByID[id].readRate += max(group.readRate, 0) / float64(len(group.NodeIds)+len(group.ReaderNodeIds))
-		}
 	}
 	for _, group := range p.groups {
 		for _, id := range group.NodeIds {

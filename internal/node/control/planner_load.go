@@ -40,7 +40,7 @@ type plannedNode struct {
 	// closestPeers caches the result of listClosestPeers.
 	closestPeers                 []*plannedNode
 	leaders                      leaderLoad
-	readRate                     float64
+	readLoad                     float64
 	incomingCount, outgoingCount int
 }
 

@@ -26,6 +26,7 @@ type plannerModel struct {
 	textBytes            map[uint32]uint64
 	largestOrgBytes      map[uint32]uint64
 	readRates            map[uint32]float64
+	coreCount            uint32
 	// isCopyStalled keeps the targets of moves from becoming ready.
 	isCopyStalled bool
 	// copyBytesPerRound, if not 0, makes a move last in proportion to its bytes.
@@ -73,7 +74,7 @@ func (model *plannerModel) buildObservation() *observation {
 		downDuration, isDown := model.downDurations[node.Id]
 		if observed.nodes[node.Id] = (nodeObservation{downDuration: downDuration}); !isDown {
 			observed.nodes[node.Id] = nodeObservation{
-				isUp: true, isSlow: model.slowNodes[node.Id], freeBytes: map[bool]uint64{false: 1 << 50}[model.fullNodes[node.Id]], isDiskFull: model.fullNodes[node.Id],
+				isUp: true, isSlow: model.slowNodes[node.Id], isLate: model.slowNodes[node.Id], coreCount: model.coreCount, freeBytes: map[bool]uint64{false: 1 << 50}[model.fullNodes[node.Id]], isDiskFull: model.fullNodes[node.Id],
 			}
 		}
 	}
@@ -88,7 +89,7 @@ func (model *plannerModel) buildObservation() *observation {
 		isCopied := model.copyBytesPerRound == 0 || (model.m.Version+1-placement.Version)*model.copyBytesPerRound >= model.textBytes[id]
 		observed.groups[id] = groupObservation{
 			placementVersion: placement.Version, hasLeader: hasLeader, isSettled: hasLeader, textBytes: model.textBytes[id], dataBytes: model.textBytes[id],
-			readRate: model.readRates[id], largestOrgBytes: model.largestOrgBytes[id],
+			readLoad: model.readRates[id] * readCostSeconds, largestOrgBytes: model.largestOrgBytes[id],
 			isTargetReady: hasLeader && isCopied && !model.isCopyStalled && observed.nodes[placement.Move.GetTargetNodeId()].isUp,
 		}
 	}
@@ -386,7 +387,7 @@ func TestBytesAreBalanced(t *testing.T) {
 }
 
 func TestHotPartitionGetsReadersAndReturnsThem(t *testing.T) {
-	model := newPlannerModel(t, 9, 0, Layout{})
+	model := newPlannerModel(t, 21, 0, Layout{})
 	for _, step := range []struct {
 		rate        float64
 		readerCount int

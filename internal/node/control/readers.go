@@ -3,69 +3,165 @@ package control
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
-// maxReaderCount bounds the cost of a write, and of a read barrier, to the leader.
-const maxReaderCount = 4
+// A load is a number of cores: the time that reads take in a second. journal/readers.md has the measurements.
+const (
+	// readCostSeconds is what a read costs a node besides its search, mostly in messages.
+	readCostSeconds = 250e-6
+	// By default, a node is hot at the load of hotReadsPerCoreSecond for each core, and not below minHotReadsPerSecond.
+	// That is a tenth of the cores, since a reader is added only after its data has been copied.
+	hotReadsPerCoreSecond, minHotReadsPerSecond = 400, 1000
+	// Hot nodes that are maxLoadRatio times as busy as the others get a reader for a partition that causes minLoadShare of that.
+	maxLoadRatio, minLoadShare = 1.4, 0.2
+	// maxReaderCount bounds the cost of a write to the leader.
+	maxReaderCount = 12
+	// readLoadTimeConstant smooths loads, so that a burst neither adds nor removes a reader.
+	readLoadTimeConstant = 10 * time.Second
+)
 
-// By default, a replica is hot at hotReadsPerCoreSecond for each core of its node, and not below minHotReadsPerSecond.
-const hotReadsPerCoreSecond, minHotReadsPerSecond = 400, 1000
-
-func (p *planner) getHotReadRate(group *plannedGroup) float64 {
-	var coreCount uint32
-	for _, id := range group.NodeIds {
-		coreCount = max(coreCount, p.nodesByID[id].coreCount)
-	}
-	return float64(cmp.Or(p.next.PlacementPolicy.GetHotReadsPerSecond(), max(minHotReadsPerSecond, hotReadsPerCoreSecond*coreCount)))
+// readSample follows the reads of a partition.
+type readSample struct {
+	// seconds has the cost of all reads on each replica that has reported it.
+	seconds map[clustermap.NodeID]float64
+	// load is that of all replicas. It is negative while it is unknown.
+	load float64
 }
 
-// adjustReaders gives a hot partition one more reader, and takes one away once the other replicas would
-// each be under half of the threshold.
+// sampleReads omits a replica that has just restarted or appeared, and keeps the previous load if that leaves none.
+func (s *survey) sampleReads(group *clustermap.Partition, descriptions clustermap.Descriptions, previous readSample, elapsed time.Duration) readSample {
+	sample := readSample{seconds: map[clustermap.NodeID]float64{}, load: previous.load}
+	addedSeconds, isMeasured := 0.0, false
+	for _, node := range group.GetServingNodes() {
+		info, replica := descriptions[node.ID][group.ID], s.GetReplica(node.ID, group.ID)
+		if info == nil || replica == nil {
+			continue
+		}
+		seconds := float64(info.ReadCount)*readCostSeconds + time.Duration(replica.SearchNanoseconds).Seconds()
+		if previousSeconds, isKnown := previous.seconds[node.ID]; isKnown && seconds >= previousSeconds {
+			addedSeconds, isMeasured = addedSeconds+seconds-previousSeconds, true
+		}
+		sample.seconds[node.ID] = seconds
+	}
+	switch load := addedSeconds / elapsed.Seconds(); {
+	case previous.seconds == nil:
+		sample.load = -1
+	case isMeasured && sample.load < 0:
+		sample.load = load
+	case isMeasured:
+		sample.load += (load - sample.load) * elapsed.Seconds() / (elapsed + readLoadTimeConstant).Seconds()
+	}
+	return sample
+}
+
+func (n *plannedNode) getCoreCount() float64 { return float64(max(n.coreCount, 1)) }
+
+func (n *plannedNode) getCoreLoad() float64 { return n.readLoad / n.getCoreCount() }
+
+// sumReadLoads returns the load and the cores of nodes.
+func sumReadLoads(nodes []*plannedNode) (load, coreCount float64) {
+	for _, node := range nodes {
+		load, coreCount = load+node.readLoad, coreCount+node.getCoreCount()
+	}
+	return load, coreCount
+}
+
+// listServingNodes returns the running nodes that answer the group's reads once its moves are complete.
+func (p *planner) listServingNodes(group *plannedGroup) []*plannedNode {
+	nodes := slices.Clone(group.plannedVoters)
+	for _, id := range group.ReaderNodeIds {
+		nodes = append(nodes, p.nodesByID[id])
+	}
+	if group.Move.GetIsReader() {
+		nodes = append(nodes, p.nodesByID[group.Move.TargetNodeId])
+	}
+	return slices.DeleteFunc(nodes, func(node *plannedNode) bool { return !node.isUp })
+}
+
+// addReadLoad divides the load of group among its nodes by their cores. It adds that with a sign of 1, and removes it with -1.
+func (p *planner) addReadLoad(group *plannedGroup, sign float64) {
+	nodes := p.listServingNodes(group)
+	_, coreCount := sumReadLoads(nodes)
+	for _, node := range nodes {
+		node.readLoad += sign * max(group.readLoad, 0) * node.getCoreCount() / coreCount
+	}
+}
+
+// getHotLoad returns the mean load above which nodes are hot.
+func (p *planner) getHotLoad(nodes []*plannedNode) float64 {
+	_, coreCount := sumReadLoads(nodes)
+	defaultRate := max(minHotReadsPerSecond, hotReadsPerCoreSecond*coreCount/float64(max(len(nodes), 1)))
+	return cmp.Or(float64(p.next.PlacementPolicy.GetHotReadsPerSecond()), defaultRate) * readCostSeconds
+}
+
+// adjustReaders gives the partitions of hot nodes one more reader, the busiest first. It takes one away if that is lost or slow, or once
+// the other nodes, or the partition's share of them, would be under half of the threshold.
 func (p *planner) adjustReaders() {
-	for _, group := range p.groups[1:] {
-		readers, threshold := group.ReaderNodeIds, p.getHotReadRate(group)
-		servingCount := float64(len(p.listUpNodes(slices.Concat(group.NodeIds, readers))))
-		isLost := func(id uint64) bool { return p.isLearnerLost(id) || slices.Contains(group.stalledReaders, id) }
-		if i := slices.IndexFunc(readers, isLost); i >= 0 {
+	groups := slices.DeleteFunc(slices.Clone(p.groups[1:]), func(group *plannedGroup) bool {
+		p.addReadLoad(group, 1)
+		return len(group.ReaderNodeIds) == 0 && group.readLoad <= 0
+	})
+	slices.SortStableFunc(groups, func(a, b *plannedGroup) int {
+		return cmp.Compare(b.readLoad*float64(len(a.NodeIds)+len(a.ReaderNodeIds)), a.readLoad*float64(len(b.NodeIds)+len(b.ReaderNodeIds)))
+	})
+	clusterLoad, clusterCoreCount := sumReadLoads(slices.Concat(p.zones...))
+	for _, group := range groups {
+		readers, nodes := group.ReaderNodeIds, p.listServingNodes(group)
+		servingCount, hotLoad := float64(len(nodes)), p.getHotLoad(nodes)
+		load, coreCount := sumReadLoads(nodes)
+		otherCoreLoad := (clusterLoad - load) / max(clusterCoreCount-coreCount, 1)
+		isUnusable := func(id uint64) bool {
+			return p.isLearnerLost(id) || p.nodesByID[id].isSlow || slices.Contains(group.stalledReaders, id)
+		}
+		switch i := slices.IndexFunc(readers, isUnusable); {
+		case i >= 0:
 			p.removeReader(group, readers[i])
-		} else if len(readers) > 0 && group.readRate >= 0 && group.readRate < (servingCount-1)*threshold/2 {
+		case group.readLoad < 0:
+		case len(readers) > 0 && min(p.sumLoadsWithoutLastReader(group, nodes), group.readLoad/minLoadShare) < (servingCount-1)*hotLoad/2:
 			p.removeReader(group, readers[len(readers)-1])
-		} else if len(readers) < maxReaderCount && group.readRate > servingCount*threshold && group.isSettled && group.Move == nil {
-			p.addReader(group)
+		case len(readers) < maxReaderCount && group.isSettled && group.Move == nil &&
+			load > max(servingCount*hotLoad, maxLoadRatio*coreCount*otherCoreLoad) && group.readLoad > minLoadShare*load:
+			p.addReader(group, load/coreCount, coreCount)
 		}
 	}
 }
 
-func (p *planner) listUpNodes(ids []uint64) []uint64 {
-	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return !p.nodesByID[id].isUp })
+// sumLoadsWithoutLastReader returns the load that the group's other nodes would have.
+func (p *planner) sumLoadsWithoutLastReader(group *plannedGroup, nodes []*plannedNode) float64 {
+	load, coreCount := sumReadLoads(nodes)
+	if reader := p.nodesByID[group.ReaderNodeIds[len(group.ReaderNodeIds)-1]]; reader.isUp {
+		load -= reader.readLoad - group.readLoad*reader.getCoreCount()/coreCount
+	}
+	return load
 }
 
-// addReader needs a node with under half the reads of the voters' nodes. If all nodes are as busy, a
-// reader would only add a copy and its indexing.
-func (p *planner) addReader(group *plannedGroup) {
-	var maxRate float64
-	voters := p.listUpNodes(group.NodeIds)
-	for _, id := range voters {
-		maxRate += p.nodesByID[id].readRate / float64(2*len(voters))
-	}
+// addReader chooses the least loaded node, unless its share of group would put it above coreLoad, the load on each of the coreCount cores
+// that serve group. A reader would then only add a copy and its indexing.
+func (p *planner) addReader(group *plannedGroup, coreLoad, coreCount float64) {
 	var target *plannedNode
 	for _, node := range p.nodes {
-		if node.isAvailable() && node.incomingCount < p.movesPerNode && node.readRate < maxRate && node.canReceive(group) {
-			target, maxRate = node, node.readRate
+		if node.isAvailable() && !node.isLate && node.incomingCount < p.movesPerNode && node.canReceive(group) &&
+			(target == nil || node.getCoreLoad() < target.getCoreLoad()) {
+			target = node
 		}
 	}
-	if target != nil {
-		group.Move = &pb.ReplicaMove{TargetNodeId: target.Id, IsReader: true}
-		target.readRate += group.readRate / float64(len(group.NodeIds)+len(group.ReaderNodeIds)+1)
-		p.accountForMove(group, true)
-		p.recordChange(group, "started a move to add a reader", target.Id, 0)
+	if target == nil || target.getCoreLoad()+group.readLoad/(coreCount+target.getCoreCount()) >= coreLoad {
+		return
 	}
+	p.addReadLoad(group, -1)
+	group.Move = &pb.ReplicaMove{TargetNodeId: target.Id, IsReader: true}
+	p.addReadLoad(group, 1)
+	p.accountForMove(group, true)
+	p.recordChange(group, "started a move to add a reader", target.Id, 0)
 }
 
 func (p *planner) removeReader(group *plannedGroup, nodeID uint64) {
+	p.addReadLoad(group, -1)
 	dropLearners(group.Placement, p.next.Version, nodeID)
-	group.readRate = -1
+	p.addReadLoad(group, 1)
 	p.recordChange(group, "removed a reader", nodeID, 0)
 }

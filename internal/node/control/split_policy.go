@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -15,12 +16,17 @@ import (
 
 const (
 	// The default limit of a partition's bytes is a node's mean over minPartitionsPerNode, within minSplitBytes and maxSplitBytes.
-	// A growing corpus therefore splits early, while moves are cheap, and a large one has few partitions for a query to search.
+	// A growing corpus therefore splits between organizations early, while moves are cheap.
 	minPartitionsPerNode = 3
 	minSplitBytes        = 1 << 30
-	maxSplitBytes        = 8 << 30
+	maxSplitBytes        = 16 << 30
+	// A cut inside an organization adds a partition to each of its queries. So a partition that is mostly one organization may have
+	// minSplitBytes for each partition of that organization, and at least minOrgSplitBytes. Their number then grows with the square
+	// root of its size, in whatever order organizations are loaded. journal/partition-sizes.md has the measurements.
+	minOrgSplitBytes = 2 << 30
+	// Toward the default limits, documents count as minDocumentBytes on average, since a search and a split cost time for each.
+	minDocumentBytes = 4 << 10
 
-	defaultSplitDocumentCount     = 500_000
 	defaultSplitRequestsPerSecond = 10_000
 
 	splitSurveyInterval = time.Second
@@ -72,7 +78,7 @@ func (c *controller) runSplits(ctx context.Context) {
 func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitPartitionRequest) {
 	limits := s.clusterMap.Encoded.SplitLimits
 	p.recordLoads(s, now, float64(cmp.Or(limits.GetRequestsPerSecond(), defaultSplitRequestsPerSecond)))
-	maxBytes := cmp.Or(limits.GetTextBytes(), s.computeDefaultSplitBytes())
+	clusterLimitBytes := s.computeDefaultSplitBytes()
 	splitDocumentCounts := map[clustermap.NodeID]uint64{}
 	isNodeOccupied := func(node clustermap.Node) bool { return splitDocumentCounts[node.ID] >= maxRoundDocumentCount }
 	for _, partition := range s.clusterMap.Partitions {
@@ -83,8 +89,11 @@ func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitP
 			continue
 		}
 		largest := slices.MaxFunc(replicas, func(a, b *pb.ReplicaStatus) int { return cmp.Compare(a.DocumentCount, b.DocumentCount) })
-		isLarge := largest.TextBytes+largest.PayloadBytes > maxBytes ||
-			largest.DocumentCount > cmp.Or(limits.GetDocumentCount(), defaultSplitDocumentCount)
+		dataBytes, maxBytes := largest.TextBytes+largest.PayloadBytes, limits.GetTextBytes()
+		if maxBytes == 0 {
+			dataBytes, maxBytes = getSplitBytes(largest), max(clusterLimitBytes, computeOrgSplitBytes(s.clusterMap, partition, largest))
+		}
+		isLarge := dataBytes > maxBytes || largest.DocumentCount > cmp.Or(limits.GetDocumentCount(), math.MaxUint64)
 		isDivisible := largest.DocumentCount >= minSplitDocumentCount || largest.PayloadBytes > maxBytes
 		if isDivisible && (isLarge || now.Sub(load.idleTime) >= sustainedLoadDuration) {
 			request := newSplitRequest(partition)
@@ -98,15 +107,33 @@ func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitP
 	return requests
 }
 
+func getSplitBytes(replica *pb.ReplicaStatus) uint64 {
+	return max(replica.TextBytes+replica.PayloadBytes, replica.DocumentCount*minDocumentBytes)
+}
+
 // computeDefaultSplitBytes takes the mean of the nodes that have answered, so that an outage causes no split.
 func (s *survey) computeDefaultSplitBytes() uint64 {
 	var totalBytes uint64
 	for _, node := range s.Nodes {
 		for _, replica := range node.Replicas {
-			totalBytes += replica.TextBytes + replica.PayloadBytes
+			totalBytes += getSplitBytes(replica)
 		}
 	}
 	return min(max(totalBytes/uint64(max(len(s.Nodes), 1))/minPartitionsPerNode, minSplitBytes), maxSplitBytes)
+}
+
+// computeOrgSplitBytes returns 0 if no organization has over half of the partition's text, since a cut between two is then even enough.
+func computeOrgSplitBytes(m *clustermap.Map, partition *clustermap.Partition, replica *pb.ReplicaStatus) uint64 {
+	if 2*replica.LargestOrgBytes <= replica.TextBytes {
+		return 0
+	}
+	// Only the first and the last organization of a range can have other partitions.
+	partitionCount := 1
+	for _, hash := range []uint64{partition.Range.First.OrgHash, partition.Range.Last.OrgHash} {
+		keys := keyspace.Range{First: keyspace.Key{OrgHash: hash}, Last: keyspace.Key{OrgHash: hash, DocumentHash: math.MaxUint64}}
+		partitionCount = max(partitionCount, len(m.FindPartitions(keys)))
+	}
+	return min(max(uint64(partitionCount)*minSplitBytes, minOrgSplitBytes), maxSplitBytes)
 }
 
 // isBuilding reports whether a split would make the replica plan a running build again.

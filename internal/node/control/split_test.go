@@ -53,6 +53,9 @@ func TestOrgSplitsEndInEqualParts(t *testing.T) {
 	}
 }
 
+// manyDocumentCount documents without text are over the least default limit.
+const manyDocumentCount = minSplitBytes/minDocumentBytes + 1
+
 func TestSplitPolicy(t *testing.T) {
 	const busyRate, never = defaultSplitRequestsPerSecond + 1, -1
 	for name, test := range map[string]struct {
@@ -61,12 +64,12 @@ func TestSplitPolicy(t *testing.T) {
 		isBuilding                             bool
 		expectedSecond                         int
 	}{
-		"within the limits":    {documentCount: defaultSplitDocumentCount, textBytes: minSplitBytes, expectedSecond: never},
-		"too many documents":   {documentCount: defaultSplitDocumentCount + 1},
+		"within the limit":     {documentCount: manyDocumentCount - 1, textBytes: minSplitBytes, expectedSecond: never},
+		"many empty documents": {documentCount: manyDocumentCount},
 		"too much text":        {documentCount: 1000, textBytes: minSplitBytes + 1},
 		"too many attributes":  {documentCount: 1000, payloadBytes: minSplitBytes + 1},
 		"a few huge documents": {documentCount: 2, textBytes: minSplitBytes + 1, expectedSecond: never},
-		"a running build":      {documentCount: defaultSplitDocumentCount + 1, isBuilding: true, expectedSecond: never},
+		"a running build":      {documentCount: manyDocumentCount, isBuilding: true, expectedSecond: never},
 		"sustained load":       {documentCount: 1000, getRate: func(int) uint64 { return busyRate }, expectedSecond: 30},
 		"bursts":               {documentCount: 1000, getRate: func(second int) uint64 { return uint64(second%20) * busyRate }, expectedSecond: never},
 	} {
@@ -100,7 +103,7 @@ func TestLargeSplitsOfOneNodeTakeTurns(t *testing.T) {
 	current, nodes := decodeSplitMap(t, first), map[clustermap.NodeID]*pb.GetStatusResponse{1: {}, 2: {}}
 	for _, partition := range current.Partitions {
 		node := nodes[partition.Replicas[0].ID]
-		node.Replicas = append(node.Replicas, &pb.ReplicaStatus{PartitionId: uint32(partition.ID), Range: partition.Range.Encode(), DocumentCount: defaultSplitDocumentCount + 1})
+		node.Replicas = append(node.Replicas, &pb.ReplicaStatus{PartitionId: uint32(partition.ID), Range: partition.Range.Encode(), DocumentCount: manyDocumentCount})
 	}
 	policy := splitPolicy{}
 	for round, expectedIDs := range [][]uint32{{1, 2}, {3, 4}, nil} {

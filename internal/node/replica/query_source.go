@@ -50,6 +50,7 @@ func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, t
 			seenIndexes[i] = max(seenIndexes[i], r.(*replica).visibleIndex.Load())
 		}
 		for i, r := range replicas {
+			r.(*replica).load.searchNanoseconds.Add(uint64(timings[i].Run))
 			confirmationStart := time.Now()
 			err = r.(*replica).confirmRead(ctx, groups[i], seenIndexes[i], err)
 			timings[i].Confirmation = int64(time.Since(confirmationStart))

@@ -234,7 +234,7 @@ func (s *Service) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatu
 	}
 	for _, r := range s.getReplicas() {
 		status := &pb.ReplicaStatus{PartitionId: uint32(r.id), RequestCount: r.load.requestCount.Load(), IsDiverged: r.isDiverged.Load()}
-		status.AuditFailure = r.getLastAudit().failure
+		status.AuditFailure, status.SearchNanoseconds = r.getLastAudit().failure, r.load.searchNanoseconds.Load()
 		response.Replicas = append(response.Replicas, status)
 		if current := r.state.Load(); current != nil {
 			size := current.catalog.GetSize()

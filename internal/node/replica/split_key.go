@@ -19,11 +19,11 @@ const (
 	documentWeightBytes = 2 << 10
 )
 
-// loadSampler counts a replica's requests, and keeps the keys of some recent ones.
+// loadSampler counts a replica's requests and the time of its searches, and keeps the keys of some recent ones.
 type loadSampler struct {
-	requestCount atomic.Uint64
-	mutex        sync.Mutex
-	keys         []keyspace.Key
+	requestCount, searchNanoseconds atomic.Uint64
+	mutex                           sync.Mutex
+	keys                            []keyspace.Key
 }
 
 func (l *loadSampler) recordRequest(getKey func() keyspace.Key) {

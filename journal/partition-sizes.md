@@ -1,0 +1,40 @@
+# Partition sizes
+
+## Problem
+
+On 100 machines, a query searched 3.8 partitions on average, and one of the largest organization 16. The limit of 500,000 documents would give that
+organization 256 at 6 TB. The other limit, a third of a node's mean data, depends on the order of a load: an organization that is loaded first is all the data
+there is, so it splits into at least as many partitions as there are nodes. Partitions never merge.
+
+## Options
+
+A cut between organizations costs a query nothing, and a cut inside one costs every query a call and a barrier. So the two need different limits.
+
+| Limit for a cut inside an organization | Outcome |
+| --- | --- |
+| 16 GiB | On paper: the 41 GB of `large` take 4 partitions of 10 GB, each a whole node's share, and 7,200 queries a second reach 12 nodes. |
+| A share of a node's mean | On paper: `large` needs about 0.45 of the mean, and a lone organization at least 1. No share fits both. |
+| **1 GiB for each partition that the organization has** | The count grows with the square root of its size: 8 for 41 GB and 32 for 540 GB, in any order of loading. Siblings also stop reaching their limit together, since each split raises it. |
+
+`BenchmarkGrowth` is a model with the real split policy and planner, on 100 nodes. Cells are for a concurrent load; then for one organization after another.
+
+| Corpus | Rule | Partitions a query | Moved share of the data | Heaviest node over the mean | Time until the last move, over the load's |
+| --- | --- | --- | --- | --- | --- |
+| 333 GB | dabfccc8 | 3.8; 12.3 | 0.64; 0.96 | 1.03; 1.03 | 1.5; 1.6 |
+| | Square root | 2.5; 2.6 | 0.35; 0.82 | 1.13; 1.07 | 2.9; 2.6 |
+| 6 TB | dabfccc8 | 36; 37 | 0.20; 0.68 | 1.03; 1.03 | 0.03; 1.3 |
+| | Square root | 6.5; 6.3 | 0.46; 0.85 | 1.03; 1.03 | 0.14; 1.2 |
+
+A floor of 4 GiB in place of 2 saved only 5% of the partitions a query, and left one copyset of 9 nodes with 2.3 times the mean search load.
+
+## Costs
+
+- Later splits move more data, and a move of a large partition takes longer. On 24 nodes in three zones, 24% of the data moved in place of 18%, so that test's bound rose from 20 to 25%.
+- The largest organization of `large` is on 24 nodes, which then search 2.6 times the mean. [Readers](readers.md) correct that.
+- A split still pauses its partition in proportion to its documents. So a document counts as at least 4 KiB, which bounds a partition at 4 million.
+
+## A wrong guess
+
+At 6 TB the heaviest node first had 2.2 to 3.0 times the mean. The largest organization's 96 replicas put 96 nodes at their limit of search load, so they refused
+even the smallest partition, and the other four took everything. Forbidding moves for searches onto heavy nodes fixed the data, but left one node with 5 times the
+searches. The cause was the precision of an estimate: a search weight under 1/64 of the greatest now counts as 0.
