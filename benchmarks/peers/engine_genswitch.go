@@ -15,6 +15,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/blockcache"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
@@ -152,8 +153,8 @@ func executeQuery(ctx context.Context, scheme *analysis.Scheme, view *search.Vie
 	case "prefix":
 		q.Words += "*"
 	}
-	query := search.ParseQuery(scheme, q.Words, q.Type == "or")
-	lookup := view.NewLookup(query)
+	query := parser.ParseQuery(scheme, q.Words, q.Type == "or")
+	lookup := view.NewLookup(query.Plan)
 	statistics, err := lookup.CollectStatistics()
 	if err != nil {
 		return 0, err

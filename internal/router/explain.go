@@ -6,6 +6,7 @@ import (
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
@@ -57,12 +58,12 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 	}
 	query.Statistics = reply.Statistics
 	recency := attribute.FindUnixTime(getValue(put.Attributes), scheme.Scorer.Recency.Attribute)
-	parsed := search.ParseRequest(scheme, query, search.Environment{})
+	parsed := parser.ParseRequest(scheme, query, parser.Environment{})
 	conditions, err := parsed.ParseFilter(nil, time.UnixMilli(query.FilterTime))
 	if err != nil {
 		return response{}, err
 	}
-	explanation, err := parsed.Explain(ctx, text, recency, search.DecodeStatistics(reply.Statistics))
+	explanation, err := search.Explain(ctx, parsed.Plan, text, recency, search.DecodeStatistics(reply.Statistics))
 	if err != nil {
 		return response{}, err
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/router/compare"
 )
 
@@ -50,7 +50,7 @@ func (s *sampler) listRecentQueries(ctx context.Context) []api.ComparedQuery {
 // sampleQuery offers an answered query to the sample and to the mirror, unless it names its generation
 // or is a sorted listing. No scheme changes that, so it would only raise the mean overlap.
 func (s *sampler) sampleQuery(query *pb.SearchRequest, reply *pb.SearchResponse) {
-	if query.GenerationId != 0 || query.GenerationName != "" || query.Sort != nil && search.IsListing(query, reply.Statistics.GetExpansion()) {
+	if query.GenerationId != 0 || query.GenerationName != "" || query.Sort != nil && parser.IsListing(query, reply.Statistics.GetExpansion()) {
 		return
 	}
 	sampled, now := api.ComparedQuery{Org: query.Org, User: query.User, Query: query.Query, Filter: query.Filter, Sort: formatSort(query.Sort)}, time.Now()

@@ -14,7 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 )
 
 const (
@@ -85,7 +85,7 @@ func formatSearchReply(s *server, x *exchange, query *pb.SearchRequest, reply *p
 	}
 	result.Generation, result.Stale = reply.GenerationName, reply.Stale
 	if query.After == nil {
-		result.CorrectedQuery = search.FormatCorrectedQuery(query, reply.Statistics.GetExpansion())
+		result.CorrectedQuery = parser.FormatCorrectedQuery(query, reply.Statistics.GetExpansion())
 	}
 	if query.CountTotal {
 		result.Total, result.TotalIsEstimate = new(int64(reply.Total)), reply.IsTotalEstimated
@@ -133,7 +133,7 @@ func buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error)
 		defaultOperator = api.OperatorOr
 	} else if body.Syntax != "" && body.Syntax != api.SyntaxOperators {
 		return nil, newInvalidError("syntax is %.40q, expected operators or plain", body.Syntax)
-	} else if err := search.ValidateQuery(*body.Query); err != nil {
+	} else if err := parser.ValidateQuery(*body.Query); err != nil {
 		return nil, newInvalidError("%v", err)
 	}
 	operator, limit := *cmp.Or(body.Operator, &defaultOperator), *cmp.Or(body.Limit, new(int64(defaultSearchLimit)))
@@ -156,11 +156,11 @@ func buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error)
 	if filter != nil {
 		query.Filter = body.Filter
 	}
-	if filter.IsRelative() || !isPlain && search.HasRelativeTime(query.Query) {
+	if filter.IsRelative() || !isPlain && parser.HasRelativeTime(query.Query) {
 		query.FilterTime = now.UnixMilli()
 	}
 	if body.Filter.Kind() == '{' && strings.TrimSpace(query.Query) == "" {
-		query.Query, query.IsPlain = search.MatchAllQuery, false
+		query.Query, query.IsPlain = parser.MatchAllQuery, false
 	}
 	if body.Generation != nil {
 		if err := identifier.Validate("generation", query.GenerationName); err != nil {

@@ -14,10 +14,11 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/synonym"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 )
 
 func TestTyposFindWhatTheCorrectedQueryFinds(t *testing.T) {
-	environment := Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{{"laptop", "notebook"}, {"sso", "single sign on"}})}
+	environment := parser.Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{{"laptop", "notebook"}, {"sso", "single sign on"}})}
 	bodies := []string{"laptop", "notebook", "printer jam", "with", "support team", "vpn", "printer toner", "Mueller", "fuller", "IP address", "a lot", "sso", "sigh"}
 	for _, test := range []struct {
 		query, corrected string
@@ -31,12 +32,12 @@ func TestTyposFindWhatTheCorrectedQueryFinds(t *testing.T) {
 		request := &pb.SearchRequest{Query: test.query, CorrectsTypos: true}
 		found, query := searchBodies(t, getPreset(t, "english"), request, environment, bodies...)
 		assert.ElementsMatch(t, test.expected, found, test.query)
-		assert.Equal(t, test.corrected, FormatCorrectedQuery(request, query.GetExpansion()), test.query)
+		assert.Equal(t, test.corrected, parser.FormatCorrectedQuery(request, query.GetExpansion()), test.query)
 	}
 }
 
 func TestCorrectionsDisplaceNoSynonymOfATypedWord(t *testing.T) {
-	environment := Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{buildLargestSet(), {"laptop", "notebook"}})}
+	environment := parser.Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{buildLargestSet(), {"laptop", "notebook"}})}
 	request := &pb.SearchRequest{Query: strings.Repeat("lagre ", 5) + "laptop", MatchAny: true, CorrectsTypos: true}
 	found, _ := searchBodies(t, getPreset(t, "simple"), request, environment, "large", "entry1", "notebook")
 	assert.ElementsMatch(t, []int{0, 1, 2}, found)
@@ -44,7 +45,7 @@ func TestCorrectionsDisplaceNoSynonymOfATypedWord(t *testing.T) {
 
 func TestAnEditAddsAnyLetterOfTheScript(t *testing.T) {
 	for query, body := range map[string]string{"haslo": "hasło", "sifre": "şifre", "viet": "việt", "şşčč": "aşčč"} {
-		found, _ := searchBodies(t, getPreset(t, "simple"), &pb.SearchRequest{Query: query, CorrectsTypos: true}, Environment{}, body)
+		found, _ := searchBodies(t, getPreset(t, "simple"), &pb.SearchRequest{Query: query, CorrectsTypos: true}, parser.Environment{}, body)
 		assert.Len(t, found, 1, query)
 	}
 }
@@ -52,7 +53,7 @@ func TestAnEditAddsAnyLetterOfTheScript(t *testing.T) {
 func TestExactMatchInALongDocumentRanksFirst(t *testing.T) {
 	for _, request := range []*pb.SearchRequest{{Query: "stripe*"}, {Query: "stripe zzz", MatchAny: true}, {Query: "stripe* -(strike* zzz)"}} {
 		request.CorrectsTypos = true
-		found, _ := searchBodies(t, getPreset(t, "simple"), request, Environment{}, "Stripe"+strings.Repeat(" invoice", 2000), "strike strike")
+		found, _ := searchBodies(t, getPreset(t, "simple"), request, parser.Environment{}, "Stripe"+strings.Repeat(" invoice", 2000), "strike strike")
 		assert.Equal(t, []int{0, 1}, found, request.Query)
 	}
 }
@@ -62,14 +63,14 @@ func TestPhraseFindsAllItsRespellingsTogether(t *testing.T) {
 		`"Jürgen Müller"`: "Juergen Mueller", "Müller-Lüdenscheid": "Mueller-Luedenscheid", `"e-mail log-in"`: "email login",
 		`"Jürgen Müller e-mail"`: "Juergen Mueller email", `"pay-as-you-go Wi-Fi"`: "payasyougo wifi", "Müller-Lüden*": "Mueller-Luedenscheid",
 	} {
-		found, _ := searchBodies(t, getPreset(t, "german"), &pb.SearchRequest{Query: query}, Environment{}, body)
+		found, _ := searchBodies(t, getPreset(t, "german"), &pb.SearchRequest{Query: query}, parser.Environment{}, body)
 		assert.Len(t, found, 1, query)
 	}
 }
 
 func TestSynonymEntryStandsForAllItsSpellings(t *testing.T) {
 	for entry, spelling := range map[string]string{"Wi-Fi": "wifi", "Kühlung": "Kuehlung", "(202) 555-0143": "2025550143", "log in": "login", "Juergen Mueller": "Jürgen Müller"} {
-		environment := Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{{entry, "other"}})}
+		environment := parser.Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{{entry, "other"}})}
 		for query, expected := range map[string][]int{"other": {0, 1}, spelling: {0, 1}, "ticket -other": {}} {
 			found, _ := searchBodies(t, getPreset(t, "english"), &pb.SearchRequest{Query: query}, environment, "ticket "+spelling, "ticket other")
 			assert.ElementsMatch(t, expected, found, "entry=%q, query=%q", entry, query)
@@ -82,7 +83,7 @@ func TestRareSynonymRanksBelowTheTypedWord(t *testing.T) {
 		{"e-mail", "courriel", "e-mail", "courriel x"}, {"Kühlung", "cooling", "Kühlung", "cooling"}, {"laptop", "ultrabook", "laptops", "ultrabooks"},
 		{"courriel", "email", "courriel x", "e-mail"}, {"single sign on", "sso", "single sign on", "sso x y"}, {"wlan", "Wi-Fi", "wlan x", "Wi-Fi"},
 	} {
-		environment := Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{{test.query, test.entry}})}
+		environment := parser.Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{{test.query, test.entry}})}
 		// The synonym's document is the longest by one word, so that equal weights do not tie.
 		bodies := append(slices.Repeat([]string{test.typedBody + strings.Repeat(" z", 40)}, 30), test.synonymBody+strings.Repeat(" z", 41))
 		found, _ := searchBodies(t, getPreset(t, "english"), &pb.SearchRequest{Query: test.query}, environment, bodies...)
@@ -103,7 +104,7 @@ func TestConditionsAcceptTheirDocuments(t *testing.T) {
 		"due<=9999-12-31": true, "due:9999-12-31": true, "-due:9999-12-31": false, "due>9999-12-31": false, "due>9999-12-30": true, "start:9999-01-01": true,
 		anyValue: true, "-" + anyValue: false, "n:299 state:WA": false,
 	} {
-		query := ParseRequest(getPreset(t, "english"), newRequest(text, false, false), Environment{Attributes: attributeNames{"state", "tags", "due", "start", "n"}})
+		query := parser.ParseRequest(getPreset(t, "english"), newRequest(text, false, false), parser.Environment{Attributes: attributeNames{"state", "tags", "due", "start", "n"}})
 		for filterJSON, isAccepted := range map[string]bool{"": true, largestFilter: true, `{"n":1}`: false} {
 			filter, err := query.ParseFilter([]byte(filterJSON), time.Time{})
 			require.NoError(t, err, text)
@@ -117,6 +118,6 @@ func TestRecencyNeedsItsAttributeInTheScope(t *testing.T) {
 	scheme.Scorer.Recency = analysis.Recency{Attribute: "escalated_at", HalfLifeDays: 90, Boost: 0.25}
 	for scope, expected := range map[string]string{"": "escalated_at", "status escalated_at": "escalated_at", "status": ""} {
 		request.AttributeScope = strings.Fields(scope)
-		assert.Equal(t, expected, ParseRequest(scheme, request, Environment{}).GetRecencyAttribute(), scope)
+		assert.Equal(t, expected, parser.ParseRequest(scheme, request, parser.Environment{}).GetRecencyAttribute(), scope)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
 )
@@ -214,7 +215,7 @@ func (c *benchmarkCorpus) measureQueries(b *testing.B, name string, scheme *anal
 			measureCPURate(b, "queries", 1, func(i int) {
 				query := queries[i%len(queries)]
 				view := indexes[query.org].GetView()
-				searchView(b, view, ParseQuery(scheme, query.text, kind.matchAny), Options{Limit: 10, Accept: accept})
+				searchView(b, view, parser.ParseQuery(scheme, query.text, kind.matchAny), Options{Limit: 10, Accept: accept})
 				segmentCount += len(view.segments)
 			})
 			b.ReportMetric(float64(segmentCount)/float64(b.N), "segments")
@@ -249,7 +250,7 @@ func BenchmarkSnippet(b *testing.B) {
 	for _, kind := range queryKinds {
 		var builds []func()
 		for _, drawn := range c.drawQueries(kind)[:2000] {
-			query := ParseQuery(scheme, drawn.text, kind.matchAny)
+			query := parser.ParseQuery(scheme, drawn.text, kind.matchAny)
 			for _, hit := range searchView(b, indexes[drawn.org].GetView(), query, Options{Limit: 10}) {
 				body := c.documents[c.orgs[drawn.org].FirstDocument+int(hit.Ordinal)].Body
 				builds = append(builds, func() { mustBuildSnippet(b, query, hit, body) })

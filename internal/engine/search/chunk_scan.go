@@ -57,7 +57,7 @@ func (s *windowScanner) scanChunks(window documentRange, probed, summed []*termL
 			list.Champions.PrefetchRange(source, c.first, c.end)
 		}
 	}
-	if s.selectRemaining(); c.remaining.isEmpty() {
+	if s.selectRemaining(); c.remaining.IsEmpty() {
 		return nil
 	}
 	if err := s.sumWindow(summed); err != nil {
@@ -77,7 +77,7 @@ func (s *windowScanner) scanChunks(window documentRange, probed, summed []*termL
 			cutoff = minSum
 		}
 		s.boundCandidates(cutoff, probedBound)
-		if err := s.ranker.addPending(s.addProbedLists(probed), len(s.bounded)); err != nil || isLast || c.remaining.isEmpty() {
+		if err := s.ranker.addPending(s.addProbedLists(probed), len(s.bounded)); err != nil || isLast || c.remaining.IsEmpty() {
 			return err
 		}
 		if len(s.ranker.pending) >= s.collector.limit-len(s.collector.heap) {
@@ -91,19 +91,19 @@ func (s *windowScanner) scanChunks(window documentRange, probed, summed []*termL
 // selectRemaining sets s.scan.remaining by the mask, and by the required and excluded terms that are worth it.
 func (s *windowScanner) selectRemaining() {
 	c := &s.scan
-	if c.remaining.resetFull(int(c.end - c.first)); s.mask != nil {
-		c.remaining.retainAll(s.mask[c.first/64:][:len(c.remaining)])
+	if c.remaining.ResetFull(int(c.end - c.first)); s.mask != nil {
+		c.remaining.RetainAll(s.mask[c.first/64:][:len(c.remaining)])
 	}
 	totalBound := sumBounds(s.lists)
 	for _, list := range s.lists {
 		// The sums rule out the documents without a term that the threshold needs.
-		if list.term.isRequired && len(s.lists) > 1 && totalBound-list.bound >= s.getMinTermScore() && !c.remaining.isEmpty() {
-			c.remaining.retainAll(c.presence.findPresent(s.source.segment, list.Postings, c.documentRange, c.remaining))
+		if list.term.IsRequired && len(s.lists) > 1 && totalBound-list.bound >= s.getMinTermScore() && !c.remaining.IsEmpty() {
+			c.remaining.RetainAll(c.presence.findPresent(s.source.segment, list.Postings, c.documentRange, c.remaining))
 		}
 	}
-	for _, index := range s.query.excludedTerms {
+	for _, index := range s.query.ExcludedTerms {
 		if postings := &s.postings[index]; postings.Levels != nil {
-			c.remaining.removeAll(c.presence.findPresent(s.source.segment, postings, c.documentRange, c.remaining))
+			c.remaining.RemoveAll(c.presence.findPresent(s.source.segment, postings, c.documentRange, c.remaining))
 		}
 	}
 }
@@ -121,12 +121,12 @@ func (c *presenceFinder) findPresent(s *segment.Segment, postings *segment.Posti
 	}
 	c.levels = postings.ChunkList.AppendDocuments(c.levels[:0], s, documents.first, documents.end)
 	for _, next := range c.levels {
-		c.present.addDocument(next.GetDocument() - documents.first)
+		c.present.AddBit(next.GetDocument() - documents.first)
 	}
 	champions := postings.Champions.CutRange(s, documents.first, documents.end)
 	for i := range champions.GetCount() {
 		document, _ := champions.Get(i)
-		c.present.addDocument(document - documents.first)
+		c.present.AddBit(document - documents.first)
 	}
 	return c.present
 }
@@ -145,7 +145,7 @@ func (s *windowScanner) sumWindow(lists []*termList) error {
 	clear(c.getMarkedSums())
 	for _, list := range lists {
 		list.ChunkList.AddBounds(c.sums, c.firstChunk, c.endChunk, list.chunkStep/c.unit)
-		if err := s.lookup.addWork(int(c.end-c.first) / 4); err != nil {
+		if err := s.lookup.AddWork(int(c.end-c.first) / 4); err != nil {
 			return err
 		}
 	}
@@ -204,7 +204,7 @@ func (c *chunkScan) markChunks(minSum uint16) (maxSum uint16) {
 func (s *windowScanner) findCandidates(cutoff float64) documentSet {
 	c, source := &s.scan, s.source.segment
 	candidates, titleCutoff := documentSet(s.window.candidates[:len(c.remaining)]), c.maxTitleSum
-	if c.remaining.countDocuments()*chunksPerCandidate < int(c.endChunk-c.firstChunk) {
+	if c.remaining.CountBits()*chunksPerCandidate < int(c.endChunk-c.firstChunk) {
 		copy(candidates, c.remaining)
 		return candidates
 	}
@@ -218,21 +218,21 @@ func (s *windowScanner) findCandidates(cutoff float64) documentSet {
 		segment.MarkSums(candidates, s.window.sums[:], float32(max(titleCutoff, minBound/2)))
 	}
 	if maxSum >= minSum {
-		for offset := range c.marked.listDocuments {
-			candidates.addDocument(source.GetChunkDocument(c.firstChunk&^63+offset) - c.first)
+		for offset := range c.marked.ListBits {
+			candidates.AddBit(source.GetChunkDocument(c.firstChunk&^63+offset) - c.first)
 		}
 	}
-	candidates.retainAll(c.remaining)
+	candidates.RetainAll(c.remaining)
 	return candidates
 }
 
 // boundCandidates moves the candidates for cutoff from the remaining documents to s.bounded, with otherBound added to their sums.
 func (s *windowScanner) boundCandidates(cutoff, otherBound float64) {
 	c, source, candidates := &s.scan, s.source.segment, s.findCandidates(cutoff)
-	c.remaining.removeAll(candidates)
+	c.remaining.RemoveAll(candidates)
 	s.bounded = s.bounded[:0]
 	minScore := s.getMinTermScore()
-	for offset := range candidates.listDocuments {
+	for offset := range candidates.ListBits {
 		document, maxSum := c.first+offset, uint32(0)
 		for _, sum := range c.sums[source.GetFirstChunk(document)-c.base : source.GetFirstChunk(document+1)-c.base] {
 			maxSum = max(maxSum, uint32(sum))

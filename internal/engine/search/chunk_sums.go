@@ -71,7 +71,7 @@ func (s *windowScanner) sumChunks(windowStart, windowEnd uint32, minSum float32)
 		if len(s.lists) > maxSteppedTermCount && s.filter.options.MinScore > 0 {
 			s.refineLeveled(minSum)
 		}
-		if err := s.lookup.addWork(decodedCount + positionCost*len(c.lists)); err != nil {
+		if err := s.lookup.AddWork(decodedCount + positionCost*len(c.lists)); err != nil {
 			return err
 		}
 	}
@@ -96,7 +96,7 @@ func (c *chunkSummer) decodeLists(first, end uint32, minSum float32) (decodedCou
 		added := c.positions[offset:]
 		if decodedCount += len(added); len(added) > len(candidates) {
 			segment.MarkSums(candidates, c.roughSums[:], minSum-float32(remainingBound))
-			if count := candidates.countDocuments(); count < min(2*len(added), granuleDocumentCount/3) {
+			if count := candidates.CountBits(); count < min(2*len(added), granuleDocumentCount/3) {
 				c.selectGranules(candidates, end)
 				granuleDocumentCount = count
 			}
@@ -117,7 +117,7 @@ func (c *chunkSummer) decodeLists(first, end uint32, minSum float32) (decodedCou
 
 func (c *chunkSummer) selectGranules(candidates documentSet, end uint32) {
 	c.granules.Reset(c.source)
-	for offset := range candidates.listDocuments {
+	for offset := range candidates.ListBits {
 		if document := c.windowStart + offset; document < end {
 			c.granules.AddDocument(c.source, document)
 		}
@@ -139,7 +139,7 @@ func (c *chunkSummer) selectCandidates(candidates documentSet) {
 		for ; index < limit; index++ {
 			document := documents[index]
 			positions[count], documents[count] = positions[index], document
-			count += candidates.getBit(document - c.windowStart)
+			count += candidates.GetBit(document - c.windowStart)
 		}
 		c.limits[i] = count
 	}
@@ -168,7 +168,7 @@ func (s *windowScanner) addBestChunks(list *termList, documents, positions []uin
 			// Non-negative floats are ordered like their bits, and an integer maximum needs no branch.
 			*best = math.Float64frombits(max(math.Float64bits(*sum), math.Float64bits(*best)))
 		}
-		if s.lookup.addWork(positionCost*len(increments)) != nil {
+		if s.lookup.AddWork(positionCost*len(increments)) != nil {
 			return
 		}
 	}
@@ -186,7 +186,7 @@ func (s *windowScanner) refineLeveled(minSum float32) {
 	slices.SortFunc(c.leveled, func(left, right *termList) int { return cmp.Compare(right.chunkStep, left.chunkStep) })
 	segment.MarkSums(candidates, sums[:], minSum)
 	s.bounded = s.bounded[:0]
-	for offset := range candidates.listDocuments {
+	for offset := range candidates.ListBits {
 		if document := c.windowStart + offset; c.first <= document && document < c.end {
 			s.bounded = append(s.bounded, pendingDocument{document: document})
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
 	"github.com/genswitch/genswitch/internal/testing/reference"
@@ -39,7 +40,7 @@ func TestLiveQueriesMatchReference(t *testing.T) {
 					continue
 				}
 				index.Remove(Ordinal(i))
-				_, err := index.GetView().NewLookup(ParseQuery(scheme, selectOne(random, texts...), true)).CollectStatistics()
+				_, err := index.GetView().NewLookup(parser.ParseQuery(scheme, selectOne(random, texts...), true).Plan).CollectStatistics()
 				require.NoError(t, err)
 			}
 			referenceIndex := reference.NewIndex(scheme, documents)
@@ -47,7 +48,7 @@ func TestLiveQueriesMatchReference(t *testing.T) {
 				matchAny := len(text) > 80 || random.IntN(2) == 0
 				expected, options := referenceIndex.Search(text, matchAny), Options{Limit: 5}
 				for range 2 {
-					hits := searchView(t, index.GetView(), ParseQuery(scheme, text, matchAny), options)
+					hits := searchView(t, index.GetView(), parser.ParseQuery(scheme, text, matchAny), options)
 					if err := reference.CompareHits(expected, convertHits(hits), options.Limit); err != nil {
 						t.Fatalf("query=%q, matchAny=%t, MinScore=%g: %v", text, matchAny, options.MinScore, err)
 					}
@@ -69,7 +70,7 @@ func TestCheckpointCanEndEveryKindOfSearchAnywhere(t *testing.T) {
 	view, errEnded := buildIndex(scheme, documents...).GetView(), errors.New("ended")
 	for _, text := range []string{"vpn", "w*", "vpn-t* w*", `"the vpn" -"of the"`, "*", generateText(random, 400)} {
 		for remaining, isEnded := 0, true; isEnded; remaining += 1 + remaining/2 {
-			lookup, callCount := view.NewLookup(ParseQuery(scheme, text, true)), 0
+			lookup, callCount := view.NewLookup(parser.ParseQuery(scheme, text, true).Plan), 0
 			statistics, err := lookup.CollectStatistics()
 			require.NoError(t, err)
 			lookup.Checkpoint = func() error {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/blockcache"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
@@ -115,15 +116,15 @@ func TestDamagedPageNeverChangesAnAnswer(t *testing.T) {
 }
 
 // searchAndCount returns the statistics, the hits and, for half of the queries, the count.
-func searchAndCount(t *testing.T, view *View, query *Query, afterStatistics func()) ([]any, error) {
-	lookup := view.NewLookup(query)
+func searchAndCount(t *testing.T, view *View, query *parser.Query, afterStatistics func()) ([]any, error) {
+	lookup := view.NewLookup(query.Plan)
 	statistics, err := lookup.CollectStatistics()
 	if err != nil {
 		return nil, err
 	}
 	afterStatistics()
 	options := Options{Statistics: statistics, Limit: 5, Accept: func(_ Ordinal, timestamp uint64) bool { return timestamp == 0 }}
-	if len(query.terms)%2 == 0 {
+	if len(query.Terms)%2 == 0 {
 		hits, count, err := findHitsAndCount(t, lookup, options)
 		return []any{statistics, hits, count}, err
 	}

@@ -21,17 +21,17 @@ func (d *deadSets) readSets(source *snapshot, read func(documents, chunks docume
 	defer d.mutex.Unlock()
 	s := source.segment
 	if d.documents == nil {
-		d.documents.resetEmpty(s.GetDocumentCount())
-		d.chunks.resetEmpty(int(s.GetChunkCount()+segment.ChunkBlockSize-1) &^ (segment.ChunkBlockSize - 1))
+		d.documents.ResetEmpty(s.GetDocumentCount())
+		d.chunks.ResetEmpty(int(s.GetChunkCount()+segment.ChunkBlockSize-1) &^ (segment.ChunkBlockSize - 1))
 	}
 	common := min(len(d.deleted), len(source.deleted))
 	for _, changed := range [...][]uint32{d.deleted[common:], source.deleted[common:]} {
 		for _, document := range changed {
-			if d.documents.flipBit(document); !s.IsExtended() {
+			if d.documents.FlipBit(document); !s.IsExtended() {
 				continue
 			}
 			for chunk, end := s.GetFirstChunk(document), s.GetFirstChunk(document+1); chunk < end; chunk++ {
-				d.chunks.flipBit(chunk)
+				d.chunks.FlipBit(chunk)
 			}
 		}
 	}

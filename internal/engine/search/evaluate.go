@@ -2,8 +2,9 @@ package search
 
 import (
 	"iter"
-	"slices"
 
+	"github.com/genswitch/genswitch/internal/engine/occurrence"
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
@@ -27,7 +28,7 @@ type occurrences struct {
 // evaluation is the state of one document of a batch. Its score is that of the terms so far.
 type evaluation struct {
 	candidate
-	occurrences    []occurrences // parallel to Query.terms
+	occurrences    []occurrences // parallel to Plan.Terms
 	hasAlternative bool          // of the clause that is being checked
 
 	hasTerm               bool
@@ -55,9 +56,9 @@ type evaluator struct {
 
 	reader        positionReader
 	layout        segment.Layout
-	tokens        []sequenceToken
+	tokens        []queryplan.Token
 	phraseCursors []phraseCursor
-	finder        occurrenceFinder
+	finder        occurrence.Finder
 }
 
 func (e *evaluator) reset(lookup *Lookup, terms []termScorer, ranked []*termScorer) {
@@ -71,12 +72,6 @@ func (e *evaluator) release() {
 		e.batch[i].source = nil
 	}
 	e.layout.Release()
-}
-
-// extendSlice returns values with at least the given length, and keeps what its capacity holds.
-func extendSlice[T any](values []T, length int) []T {
-	length = max(length, len(values))
-	return slices.Grow(values, length-len(values))[:length]
 }
 
 // listBatches makes one batch of documents after another the remaining ones, and yields it.
@@ -132,7 +127,7 @@ func (e *evaluator) loadTerm(term int, documents []*evaluation) {
 	r.finishRequests()
 }
 
-// getPositions returns the positions of a loaded term.
+// GetPositions returns the positions of a loaded term.
 func (e *evaluator) getPositions(document *evaluation, term int) []uint32 {
 	return e.positions[document.occurrences[term].start:document.occurrences[term].end]
 }
@@ -158,7 +153,7 @@ func (e *evaluator) addAllTerms(threshold float64) {
 		for _, next := range e.remaining {
 			if positions := e.getPositions(next, term.index); len(positions) > 0 {
 				e.addTerm(next, term, positions)
-			} else if term.isRequired {
+			} else if term.IsRequired {
 				continue
 			}
 			next.remainingBound -= float64(next.occurrences[term.index].bound)

@@ -13,6 +13,8 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/synonym"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/highlight"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/engine/typo"
 	"github.com/genswitch/genswitch/internal/testing/reference"
@@ -109,7 +111,7 @@ func newPartitionedCounter(t *testing.T, scheme *analysis.Scheme, readable, unre
 	return func(words []*pb.Correction, editCount int) (sums []*pb.Correction, _ error) {
 		for i, view := range views {
 			options := Options{Accept: accept, Grants: newTestGrants(view, accept, i == 0)}
-			counts, err := view.NewLookup(ParseQuery(scheme, "", false)).CountCandidates(t.Context(), options, words, editCount)
+			counts, err := view.NewLookup(parser.ParseQuery(scheme, "", false).Plan).CountCandidates(t.Context(), options, words, editCount)
 			if require.NoError(t, err); i == 0 {
 				sums = counts
 			} else {
@@ -142,20 +144,20 @@ func TestExpandedQueriesMatchReference(t *testing.T) {
 		for range 3 {
 			sets = append(sets, []string{selectOne(random, vocabulary[:13]...), selectOne(random, vocabulary[:5]...) + " " + selectOne(random, vocabulary[:5]...), "waa"})
 		}
-		environment, readableCount := Environment{Synonyms: mustEncodeSynonyms(t, sets)}, len(documents)/selectOne(random, 2, 20)
+		environment, readableCount := parser.Environment{Synonyms: mustEncodeSynonyms(t, sets)}, len(documents)/selectOne(random, 2, 20)
 		view, expectedIndex := buildIndex(scheme, documents...).GetView(), reference.NewIndex(scheme, documents)
 		countExpected, count := reference.NewIndex(scheme, documents[:readableCount]).CountCandidates, newPartitionedCounter(t, scheme, documents[:readableCount], documents[readableCount:])
 		for range 30 {
 			text := strings.Replace(addTypos(random, generateQuery(random), random.IntN(4)), "vpn ", "vpn", random.IntN(2))
 			request := &pb.SearchRequest{Query: text, MatchAny: random.IntN(2) == 0, CorrectsTypos: true, QueryVersion: 2}
-			description, query := fmt.Sprintf("seed=%d, request=%v", seed, request), ParseRequest(scheme, request, environment)
+			description, query := fmt.Sprintf("seed=%d, request=%v", seed, request), parser.ParseRequest(scheme, request, environment)
 			corrections, _ := typo.FindCorrections(query.ListCorrectableWords(), count)
 			expectedCorrections, _ := typo.FindCorrections(query.ListCorrectableWords(), countExpected)
 			require.Equal(t, fmt.Sprint(expectedCorrections), fmt.Sprint(corrections), description)
 
 			query = query.ApplyCorrections(request, corrections)
 			correctedCount, expandedCount = correctedCount+len(corrections), expandedCount+len(query.GetExpansion().GetSynonyms())
-			lookup, limit := view.NewLookup(query), selectOne(random, 2, len(documents))
+			lookup, limit := view.NewLookup(query.Plan), selectOne(random, 2, len(documents))
 			lookup.GetTime = func(ordinal Ordinal) float64 { return -secondsPerDay * ageDays[documents[ordinal].ID] }
 			statistics, err := lookup.CollectStatistics()
 			require.NoError(t, err)
@@ -172,21 +174,21 @@ func TestExpandedQueriesMatchReference(t *testing.T) {
 	require.Greater(t, min(correctedCount, expandedCount), 50)
 }
 
-func mustBuildPassages(t *testing.T, query *Query, statistics Statistics, body string, contentType document.ContentType) []*pb.Passage {
-	builder, err := query.NewPassageBuilder(statistics)
+func mustBuildPassages(t *testing.T, query *parser.Query, statistics Statistics, body string, contentType document.ContentType) []*pb.Passage {
+	weights, err := WeighChunks(query.Plan, statistics)
 	require.NoError(t, err)
-	passages, err := builder.BuildPassages([]byte(body), contentType, 3, TextBudget{}, func(int) error { return nil })
+	passages, err := highlight.NewHighlighter(query.Plan).NewPassageBuilder(weights).BuildPassages([]byte(body), contentType, 3, highlight.Budget{}, func(int) error { return nil })
 	require.NoError(t, err)
 	return passages
 }
 
 // checkPassages requires the first passage to be the chunk that Explain finds best.
-func checkPassages(t *testing.T, query *Query, statistics Statistics, body string) {
+func checkPassages(t *testing.T, query *parser.Query, statistics Statistics, body string) {
 	t.Helper()
-	explanation, err := query.Explain(t.Context(), segment.Document{Body: []byte(body)}, 0, statistics)
+	explanation, err := Explain(t.Context(), query.Plan, segment.Document{Body: []byte(body)}, 0, statistics)
 	require.NoError(t, err)
 	for i, passage := range mustBuildPassages(t, query, statistics, body, document.Undeclared) {
-		if require.Equal(t, body[passage.Start:passage.End], passage.Text); i == 0 && query.scoredPrefixCount == 0 {
+		if require.Equal(t, body[passage.Start:passage.End], passage.Text); i == 0 && query.ScoredPrefixCount == 0 {
 			require.InDelta(t, explanation.Chunk.Score, passage.Score, 1e-9)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
 )
@@ -49,7 +50,7 @@ func BenchmarkExpensiveQueries(b *testing.B) {
 		b.Run(test.name, func(b *testing.B) {
 			var maxInterval time.Duration
 			for b.Loop() {
-				lookup, last := view.NewLookup(ParseQuery(scheme, test.text, test.matchAny)), time.Now()
+				lookup, last := view.NewLookup(parser.ParseQuery(scheme, test.text, test.matchAny).Plan), time.Now()
 				lookup.Checkpoint = func() error {
 					maxInterval, last = max(maxInterval, time.Since(last)), time.Now()
 					return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
@@ -49,8 +50,8 @@ func (f *FieldExplanation) addTerm(part TermExplanation) {
 }
 
 // addPrefix adds the best completion of prefix in the only document of s. Its chunk may be another than e.Chunk.
-func (e *Explanation) addPrefix(prefix queryPrefix, s *segment.Segment, weight *termWeight) {
-	title := TermExplanation{Term: prefix.text + "*", IDF: weight.chunk.factor}
+func (e *Explanation) addPrefix(prefix queryplan.Prefix, s *segment.Segment, weight *termWeight) {
+	title := TermExplanation{Term: prefix.Text + "*", IDF: weight.chunk.factor}
 	chunk := title
 	var completion segment.Postings
 	var layout segment.Layout
@@ -78,19 +79,19 @@ type TermExplanation struct {
 
 // Explain scores one document under statistics. Matches and Score come from the same code as a
 // search, on an index of that document alone, which for a long text may have only the terms that q may read. The parts are counted from its tokens. recency is as for Lookup.GetTime.
-func (q *Query) Explain(ctx context.Context, text segment.Document, recency float64, statistics Statistics) (*Explanation, error) {
-	if q.err != nil {
-		return nil, q.err
+func Explain(ctx context.Context, q *queryplan.Plan, text segment.Document, recency float64, statistics Statistics) (*Explanation, error) {
+	if q.Err != nil {
+		return nil, q.Err
 	}
 	text.TextTimestamp = 1
-	result, source, err := q.explainFields(ctx, text, &statistics, true)
+	result, source, err := explainFields(ctx, q, text, &statistics, true)
 	if errors.Is(err, errTooManyMatches) {
-		result, source, err = q.explainFields(ctx, text, &statistics, false)
+		result, source, err = explainFields(ctx, q, text, &statistics, false)
 	}
 	if err != nil {
 		return nil, err
 	}
-	scorer, index := &q.scheme.Scorer, NewIndex()
+	scorer, index := &q.Scheme.Scorer, NewIndex()
 	index.Add(source, []Ordinal{0})
 	lookup := index.GetView().NewLookup(q)
 	lookup.GetTime = func(Ordinal) float64 { return recency }
@@ -101,28 +102,28 @@ func (q *Query) Explain(ctx context.Context, text segment.Document, recency floa
 	if result.Matches = len(hits) > 0; result.Matches {
 		result.Score = hits[0].Score
 	}
-	for i, prefix := range q.prefixes[:q.scoredPrefixCount] {
+	for i, prefix := range q.Prefixes[:q.ScoredPrefixCount] {
 		weight := newPrefixWeight(scorer, &statistics)
-		weight.title.factor, weight.chunk.factor = q.prefixWeights[i]*weight.title.factor, q.prefixWeights[i]
+		weight.title.factor, weight.chunk.factor = q.PrefixWeights[i]*weight.title.factor, q.PrefixWeights[i]
 		result.addPrefix(prefix, source, &weight)
 	}
 	if result.Factor = 1; result.Score > 0 && scorer.Boosts != (analysis.Boosts{}) {
 		result.Factor = min(result.Score/(result.Title.Score+result.Chunk.Score), 1)
 	}
-	if result.MatchesID = text.ID != "" && text.ID == q.GetDocumentID(); result.MatchesID {
-		result.Matches, result.Score = true, q.ComputeIDScore(&statistics)
+	if result.MatchesID = text.ID != "" && text.ID == q.DocumentID; result.MatchesID {
+		result.Matches, result.Score = true, ComputeIDScore(q, &statistics)
 	}
 	return result, nil
 }
 
 // explainFields returns the parts of the terms, and a segment of text. If sharesAnalysis, one analysis serves both, unless it
 // returns errTooManyMatches. Otherwise the segment has all terms, which takes longer but less memory for each.
-func (q *Query) explainFields(ctx context.Context, text segment.Document, statistics *Statistics, sharesAnalysis bool) (*Explanation, *segment.Segment, error) {
+func explainFields(ctx context.Context, q *queryplan.Plan, text segment.Document, statistics *Statistics, sharesAnalysis bool) (*Explanation, *segment.Segment, error) {
 	result := &Explanation{}
-	scorer, counter := &q.scheme.Scorer, termCounter{query: q, analyzer: analysis.NewAnalyzer(q.scheme),
-		frequencies: make([]uint32, q.scoredCount)}
+	scorer, counter := &q.Scheme.Scorer, termCounter{query: q, analyzer: analysis.NewAnalyzer(q.Scheme),
+		frequencies: make([]uint32, q.ScoredCount)}
 	if sharesAnalysis {
-		counter.mayReadTerm = q.newTermSelector()
+		counter.mayReadTerm = newTermSelector(q)
 	}
 	titles := fieldStatistics{q, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies}
 	if err := counter.analyzeField(ctx, text.Title, analysis.GetTitleType(text.ContentType)); err != nil {
@@ -152,18 +153,18 @@ func (q *Query) explainFields(ctx context.Context, text segment.Document, statis
 	}
 	result.Chunk, result.ChunkCount = chunks.explainField(&counter, bestChunk), len(field.Chunks)
 	if sharesAnalysis {
-		return result, segment.BuildAnalyzed(q.scheme, counter.analyzer, text, title, counter.field), nil
+		return result, segment.BuildAnalyzed(q.Scheme, counter.analyzer, text, title, counter.field), nil
 	}
-	builder := segment.NewBuilder(q.scheme)
+	builder := segment.NewBuilder(q.Scheme)
 	builder.Add(text)
 	return result, builder.Finish(), nil
 }
 
 // newTermSelector returns a function that is true for each term on whose postings a search for q can depend.
-func (q *Query) newTermSelector() func(term []byte) bool {
+func newTermSelector(q *queryplan.Plan) func(term []byte) bool {
 	isPrefix, isStem, maxPrefixBytes := map[string]bool{}, map[string]bool{}, 0
-	for _, prefix := range q.prefixes {
-		isPrefix[prefix.text], isStem[prefix.stem], maxPrefixBytes = true, true, max(maxPrefixBytes, len(prefix.text))
+	for _, prefix := range q.Prefixes {
+		isPrefix[prefix.Text], isStem[prefix.Stem], maxPrefixBytes = true, true, max(maxPrefixBytes, len(prefix.Text))
 	}
 	isSearched := func(term []byte) bool {
 		for end := min(len(term), maxPrefixBytes); end > 0; end-- {
@@ -171,7 +172,7 @@ func (q *Query) newTermSelector() func(term []byte) bool {
 				return true
 			}
 		}
-		return findTerm(q, term) != noTerm || isStem[string(term)]
+		return queryplan.FindTerm(q, term) != queryplan.NoTerm || isStem[string(term)]
 	}
 	return func(term []byte) bool {
 		marked, isMarker := analysis.CutPartMarker(term)
@@ -181,7 +182,7 @@ func (q *Query) newTermSelector() func(term []byte) bool {
 
 // termCounter counts the scored terms of a query in analyzed text.
 type termCounter struct {
-	query    *Query
+	query    *queryplan.Plan
 	analyzer *analysis.Analyzer
 	field    analysis.Field
 	// mayReadTerm, unless nil, selects the terms of a long text in place of the query's own.
@@ -199,7 +200,7 @@ func (c *termCounter) analyzeField(ctx context.Context, text []byte, contentType
 			if c.mayReadTerm != nil {
 				return c.mayReadTerm(term)
 			}
-			return findTerm(c.query, term) != noTerm
+			return queryplan.FindTerm(c.query, term) != queryplan.NoTerm
 		},
 		CheckSection: func(_, occurrenceCount, termCount int) error {
 			if c.mayReadTerm != nil && occurrenceCount*bytesPerExplainedOccurrence+termCount*bytesPerExplainedTerm > maxExplainedBytes {
@@ -209,8 +210,8 @@ func (c *termCounter) analyzeField(ctx context.Context, text []byte, contentType
 		},
 	})
 	for id := len(c.queryTerms); id < c.analyzer.GetTermCount(); id++ {
-		index := findTerm(c.query, c.analyzer.GetTerm(analysis.TermID(id)))
-		if index >= c.query.scoredCount {
+		index := queryplan.FindTerm(c.query, c.analyzer.GetTerm(analysis.TermID(id)))
+		if index >= c.query.ScoredCount {
 			index = -1
 		}
 		c.queryTerms = append(c.queryTerms, index)
@@ -246,14 +247,14 @@ func (c *termCounter) countTerm(id analysis.TermID) {
 
 // fieldStatistics is the half of Statistics that concerns titles, or chunks.
 type fieldStatistics struct {
-	query                 *Query
+	query                 *queryplan.Plan
 	boost                 float64
 	unitCount, tokenCount uint64
 	documentFrequencies   []uint64
 }
 
 func (f *fieldStatistics) weighTerm(term int, boost float64) fieldWeight {
-	return f.query.weighField(term, boost, f.unitCount, f.tokenCount, f.documentFrequencies)
+	return weighField(f.query, term, boost, f.unitCount, f.tokenCount, f.documentFrequencies)
 }
 
 func (f *fieldStatistics) computeScore(term int, frequency uint32, length int) float64 {
@@ -272,7 +273,7 @@ func (f *fieldStatistics) explainField(counter *termCounter, chunk analysis.Chun
 	counter.countTerms(chunk)
 	for term, frequency := range counter.frequencies {
 		part := TermExplanation{
-			Term: string(counter.query.terms[term].text), Frequency: frequency, DocumentFrequency: f.documentFrequencies[term],
+			Term: string(counter.query.Terms[term].Text), Frequency: frequency, DocumentFrequency: f.documentFrequencies[term],
 			IDF:   f.weighTerm(term, 1).factor,
 			Score: f.computeScore(term, frequency, result.Length),
 		}

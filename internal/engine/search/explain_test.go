@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
@@ -31,15 +32,15 @@ func TestExplanationSumsToScoreOfSearch(t *testing.T) {
 		view := buildIndex(scheme, documents...).GetView()
 		for range 5 {
 			text := generateQuery(random)
-			query := ParseQuery(scheme, text, random.IntN(2) == 0)
-			statistics, err := view.NewLookup(query).CollectStatistics()
+			query := parser.ParseQuery(scheme, text, random.IntN(2) == 0)
+			statistics, err := view.NewLookup(query.Plan).CollectStatistics()
 			require.NoError(t, err)
 			scores := map[string]float64{}
 			for _, hit := range searchView(t, view, query, Options{Limit: len(documents)}) {
 				scores[hit.ID] = hit.Score
 			}
 			for _, document := range documents {
-				explanation, err := query.Explain(t.Context(), segment.Document{Title: []byte(document.Title), Body: []byte(document.Body)}, 0, statistics)
+				explanation, err := Explain(t.Context(), query.Plan, segment.Document{Title: []byte(document.Title), Body: []byte(document.Body)}, 0, statistics)
 				require.NoError(t, err)
 				sum := 0.0
 				for _, term := range append(explanation.Title.Terms, explanation.Chunk.Terms...) {
@@ -82,10 +83,10 @@ func TestExplanationOfALongTextHasTheScoreOfSearch(t *testing.T) {
 		queries = append(queries, generateQuery(random))
 	}
 	for _, queryText := range queries {
-		query := ParseQuery(scheme, queryText, false)
-		statistics, err := view.NewLookup(query).CollectStatistics()
+		query := parser.ParseQuery(scheme, queryText, false)
+		statistics, err := view.NewLookup(query.Plan).CollectStatistics()
 		require.NoError(t, err)
-		explanation, err := query.Explain(t.Context(), segment.Document{Title: []byte(text.Title), Body: []byte(text.Body)}, 0, statistics)
+		explanation, err := Explain(t.Context(), query.Plan, segment.Document{Title: []byte(text.Title), Body: []byte(text.Body)}, 0, statistics)
 		require.NoError(t, err)
 		scores := mapScores(searchView(t, view, query, Options{Limit: 1}))
 		require.Equal(t, len(scores) > 0, explanation.Matches, queryText)
@@ -97,8 +98,8 @@ func TestExplanationOfALongTextHasTheScoreOfSearch(t *testing.T) {
 
 func TestExplanationIndexesOnlyTheQuerysTermsOfALongText(t *testing.T) {
 	scheme, body := getPreset(t, "technical"), []byte("vpn "+buildAttachment(rand.New(rand.NewPCG(1, 1)), 300_000))
-	query := ParseQuery(scheme, "vpn", false)
-	statistics, err := buildIndex(scheme).GetView().NewLookup(query).CollectStatistics()
+	query := parser.ParseQuery(scheme, "vpn", false)
+	statistics, err := buildIndex(scheme).GetView().NewLookup(query.Plan).CollectStatistics()
 	require.NoError(t, err)
 	measureAllocation := func(run func()) uint64 {
 		var before, after runtime.MemStats
@@ -108,7 +109,7 @@ func TestExplanationIndexesOnlyTheQuerysTermsOfALongText(t *testing.T) {
 		return after.TotalAlloc - before.TotalAlloc
 	}
 	explainBytes := measureAllocation(func() {
-		_, err = query.Explain(t.Context(), segment.Document{Body: body}, 0, statistics)
+		_, err = Explain(t.Context(), query.Plan, segment.Document{Body: body}, 0, statistics)
 	})
 	require.NoError(t, err)
 	require.Less(t, explainBytes, measureAllocation(func() { buildIndex(scheme, reference.Document{Body: string(body)}) }))
@@ -117,10 +118,10 @@ func TestExplanationIndexesOnlyTheQuerysTermsOfALongText(t *testing.T) {
 func TestExplanationOfMillionsOfMatchesIsNotRefused(t *testing.T) {
 	const matchCount = maxExplainedBytes/bytesPerExplainedOccurrence + 1
 	scheme := getPreset(t, "simple")
-	query := ParseQuery(scheme, "a", false)
-	statistics, err := buildIndex(scheme).GetView().NewLookup(query).CollectStatistics()
+	query := parser.ParseQuery(scheme, "a", false)
+	statistics, err := buildIndex(scheme).GetView().NewLookup(query.Plan).CollectStatistics()
 	require.NoError(t, err)
-	explanation, err := query.Explain(t.Context(), segment.Document{Body: bytes.Repeat([]byte("a "), matchCount)}, 0, statistics)
+	explanation, err := Explain(t.Context(), query.Plan, segment.Document{Body: bytes.Repeat([]byte("a "), matchCount)}, 0, statistics)
 	require.NoError(t, err)
 	require.True(t, explanation.Matches)
 	require.EqualValues(t, matchCount, explanation.Chunk.Terms[0].Frequency)

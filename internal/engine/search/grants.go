@@ -149,13 +149,13 @@ func (b *maskBuilder) buildMask(view *View, sourceIndex uint32, documentCount in
 			bySlot[source.slot], b.translated[i] = b.translator.translateSet(set, source, bySlot[source.slot]), bySlot
 			view.grants.storeSets(b.grants.Version, set.Principal, bySlot)
 		}
-		mask.addRuns(bySlot[source.slot].runs)
+		addRuns(mask, bySlot[source.slot].runs)
 	}
 	if b.locateOrdinals(view); len(b.unlocated.Ordinals) > 0 {
-		mask.addRuns(b.translator.translateSet(&b.unlocated, source, translatedSet{}).runs)
+		addRuns(mask, b.translator.translateSet(&b.unlocated, source, translatedSet{}).runs)
 	}
 	for _, address := range b.getAddresses(sourceIndex) {
-		mask.addDocument(uint32(address))
+		mask.AddBit(uint32(address))
 	}
 	return mask
 }
@@ -175,13 +175,13 @@ func (s *planner) getMask(documentCount int) documentSet {
 // narrowMask removes the documents outside Options.Candidates from the mask of s.source.
 func (s *planner) narrowMask() {
 	if s.isMaskNarrowed = true; s.mask == nil {
-		s.mask.resetFull(len(s.source.ordinals))
+		s.mask.ResetFull(len(s.source.ordinals))
 	}
 	candidates, ordinals := documentSet(s.filter.options.Candidates.Words()), s.source.ordinals
 	for i, word := range s.mask {
 		var kept uint64
 		for ; word != 0; word &= word - 1 {
-			kept |= word & -word & -(candidates.loadWord(int(ordinals[64*i+bits.TrailingZeros64(word)])) & 1)
+			kept |= word & -word & -(candidates.LoadWord(int(ordinals[64*i+bits.TrailingZeros64(word)])) & 1)
 		}
 		s.mask[i] = kept
 	}
@@ -214,18 +214,18 @@ func (s *planner) listReadableRanges(workCount, rangeCost int) []documentRange {
 
 // removeImplausible removes the documents of s.source that are dead or outside its mask.
 func (s *planner) removeImplausible(documents documentSet) {
-	if mask := s.getMask(documents.countDocuments()); mask != nil {
-		documents.retainAll(mask)
+	if mask := s.getMask(documents.CountBits()); mask != nil {
+		documents.RetainAll(mask)
 	}
 	if len(s.source.deleted) > 0 {
-		s.source.dead.readSets(s.source, func(dead, _ documentSet) { documents.removeAll(dead) })
+		s.source.dead.readSets(s.source, func(dead, _ documentSet) { documents.RemoveAll(dead) })
 	}
 }
 
 // isPlausible reports whether a document of s.source is inside its mask and Options.Candidates.
 func (s *planner) isPlausible(document uint32) bool {
 	mask := s.getMask(1)
-	return (mask == nil || mask.getBit(document) != 0) && s.filter.isCandidate(s.source, document)
+	return (mask == nil || mask.GetBit(document) != 0) && s.filter.isCandidate(s.source, document)
 }
 
 // selectPlausible removes the documents of s.source that are outside its mask, or outside Options.Candidates.
@@ -239,7 +239,7 @@ func (s *planner) selectPlausible(documents []pendingDocument) []pendingDocument
 	}
 	for _, next := range documents {
 		documents[count] = next
-		count += mask.getBit(next.document)
+		count += mask.GetBit(next.document)
 	}
 	return documents[:count]
 }

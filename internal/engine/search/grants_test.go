@@ -11,6 +11,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/grant"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -42,7 +43,7 @@ func newTestGrants(view *View, accept func(Ordinal, uint64) bool, isListed bool)
 			list.Recent = append(list.Recent, ordinal)
 		default:
 			bitmap = extendSlice(bitmap, int(ordinal/64)+1)
-			bitmap.addDocument(ordinal)
+			bitmap.AddBit(ordinal)
 		}
 	}
 	if !isListed {
@@ -84,7 +85,7 @@ func TestSearchesOfReadableRangesFindEachNewGrant(t *testing.T) {
 			text := generateQuery(random)
 			var pages [2][]Hit
 			for i, source := range []grant.Source{nil, grants} {
-				pages[i] = searchView(t, view, ParseQuery(scheme, text, step%2 == 0), Options{
+				pages[i] = searchView(t, view, parser.ParseQuery(scheme, text, step%2 == 0), Options{
 					Limit: []int{5, 300}[step/2%2], Grants: source, Accept: func(ordinal Ordinal, _ uint64) bool {
 						if !grants.isReadable[uint32(ordinal)] {
 							rejectedCounts[i]++

@@ -15,11 +15,12 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/synonym"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
 // searchBodies returns the indexes of the matching bodies, from the best, and the query that found them.
-func searchBodies(t *testing.T, scheme *analysis.Scheme, request *pb.SearchRequest, environment Environment, bodies ...string) ([]int, *Query) {
+func searchBodies(t *testing.T, scheme *analysis.Scheme, request *pb.SearchRequest, environment parser.Environment, bodies ...string) ([]int, *parser.Query) {
 	t.Helper()
 	documents, indexes := make([]reference.Document, len(bodies)), []int{}
 	for i, body := range bodies {
@@ -60,7 +61,7 @@ func TestPresetsFindEachSpellingByTheOthers(t *testing.T) {
 		for preset := range strings.FieldsSeq(test.presets) {
 			for query := range strings.SplitSeq(test.spellings, "|") {
 				for spelling := range strings.SplitSeq(test.spellings, "|") {
-					found, _ := searchBodies(t, getPreset(t, preset), &pb.SearchRequest{Query: query}, Environment{}, "About "+spelling+" today")
+					found, _ := searchBodies(t, getPreset(t, preset), &pb.SearchRequest{Query: query}, parser.Environment{}, "About "+spelling+" today")
 					assert.Equal(t, test.isEqual || query == spelling, len(found) == 1, "preset=%s, query=%q, spelling=%q", preset, query, spelling)
 				}
 			}
@@ -68,7 +69,7 @@ func TestPresetsFindEachSpellingByTheOthers(t *testing.T) {
 	}
 	for body, query := range map[string]string{"Duplicate of INC0004821": "4821", "🔥": "🔥", "Call 202-555-0143 24 hours": "2025550143", "I can't print": "cant print"} {
 		for preset := range strings.FieldsSeq(all) {
-			found, _ := searchBodies(t, getPreset(t, preset), &pb.SearchRequest{Query: query}, Environment{}, body)
+			found, _ := searchBodies(t, getPreset(t, preset), &pb.SearchRequest{Query: query}, parser.Environment{}, body)
 			assert.Len(t, found, 1, "preset=%s, query=%q", preset, query)
 		}
 	}
@@ -82,14 +83,14 @@ func TestPresetRanksExactAndAdjacentWordsFirst(t *testing.T) {
 		"gift card":       {"Card for a gift shop", "My gift card was declined today"},
 		"reset the token": {"Token for a factory reset", "Please reset my token again today"},
 	} {
-		found, _ := searchBodies(t, getPreset(t, "english"), &pb.SearchRequest{Query: query}, Environment{}, bodies...)
+		found, _ := searchBodies(t, getPreset(t, "english"), &pb.SearchRequest{Query: query}, parser.Environment{}, bodies...)
 		assert.Equal(t, []int{1, 0}, found, query)
 	}
 }
 
 func TestWordWithAnUmlautWeighsLikeAnyOther(t *testing.T) {
 	request := &pb.SearchRequest{Query: "Müller Schmidt", MatchAny: true}
-	found, _ := searchBodies(t, getPreset(t, "multilingual"), request, Environment{}, "Schmidt", "Frau Müller", "Frau Anna Schmidt", "Frau Anna Lena Müller")
+	found, _ := searchBodies(t, getPreset(t, "multilingual"), request, parser.Environment{}, "Schmidt", "Frau Müller", "Frau Anna Schmidt", "Frau Anna Lena Müller")
 	assert.Equal(t, []int{0, 1, 2, 3}, found)
 }
 
@@ -101,8 +102,8 @@ func TestSnippetShowsTheMostQueryWords(t *testing.T) {
 	} {
 		for _, preset := range []string{"simple", "english"} {
 			for _, text := range []string{"toner leaks", "toner lea*", "ton* leaks", "ton* lea*"} {
-				query := ParseQuery(getPreset(t, preset), text, false)
-				hits := searchView(t, buildIndex(query.scheme, reference.Document{Body: body}).GetView(), query, Options{Limit: 1})
+				query := parser.ParseQuery(getPreset(t, preset), text, false)
+				hits := searchView(t, buildIndex(query.Scheme, reference.Document{Body: body}).GetView(), query, Options{Limit: 1})
 				snippet, _ := mustBuildSnippet(t, query, hits[0], []byte(body))
 				assert.Contains(t, snippet, "toner leaks", "%s: %s", preset, text)
 			}
@@ -111,16 +112,16 @@ func TestSnippetShowsTheMostQueryWords(t *testing.T) {
 }
 
 func TestPartOfAFoldedCharacterHighlightsThatCharacter(t *testing.T) {
-	query := ParseQuery(mustParseScheme(t, `{"analyzer":{"tokenizer":"unicode","filters":["fold_unicode","split_identifiers"]}}`), "1", false)
+	query := parser.ParseQuery(mustParseScheme(t, `{"analyzer":{"tokenizer":"unicode","filters":["fold_unicode","split_identifiers"]}}`), "1", false)
 	for body, expected := range map[string][][2]int{"½Cup of 1 sugar": {{0, 2}, {9, 10}}, "½Cup": {{0, 2}}} {
-		hits := searchView(t, buildIndex(query.scheme, reference.Document{Body: body}).GetView(), query, Options{Limit: 1})
+		hits := searchView(t, buildIndex(query.Scheme, reference.Document{Body: body}).GetView(), query, Options{Limit: 1})
 		_, highlights := mustBuildSnippet(t, query, hits[0], []byte(body))
 		assert.Equal(t, expected, highlights)
 	}
 }
 
 func TestPassagesAreWholeChunksWithoutMarkup(t *testing.T) {
-	query := ParseQuery(getPreset(t, "english"), "toner leak*", true)
+	query := parser.ParseQuery(getPreset(t, "english"), "toner leak*", true)
 	statistics := Statistics{ChunkCount: 10, ChunkTokenCount: 40, TitleFrequencies: []uint64{0}, ChunkFrequencies: []uint64{2}}
 	for _, test := range []struct {
 		body        string
@@ -155,15 +156,15 @@ func TestTyposAreCorrectedAndExactMatchesRankFirst(t *testing.T) {
 	} {
 		for _, preset := range []string{"simple", "english"} {
 			request := &pb.SearchRequest{Query: test.query, CorrectsTypos: true}
-			found, query := searchBodies(t, getPreset(t, preset), request, Environment{}, bodies...)
+			found, query := searchBodies(t, getPreset(t, preset), request, parser.Environment{}, bodies...)
 			assert.Equal(t, test.expected, found, "%s: %s", preset, test.query)
-			assert.Equal(t, test.corrected, FormatCorrectedQuery(request, query.GetExpansion()), "%s: %s", preset, test.query)
+			assert.Equal(t, test.corrected, parser.FormatCorrectedQuery(request, query.GetExpansion()), "%s: %s", preset, test.query)
 		}
 	}
 }
 
 func TestSynonymsMatchAsPhrasesInBothDirections(t *testing.T) {
-	environment := Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{{"SSO", "single sign on"}, {"segfault", "segmentation fault"}, {"wifi", "wlan"}})}
+	environment := parser.Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{{"SSO", "single sign on"}, {"segfault", "segmentation fault"}, {"wifi", "wlan"}})}
 	bodies := []string{"SSO fails", "Single sign-on fails", "Sign a single form on Monday", "Segmentation faults", "default", "WLAN"}
 	for query, expected := range map[string][]int{
 		"sso": {0, 1}, "single sign-on fails": {0, 1}, "single sign on": {0, 1, 2}, `"sso"`: {0}, "fails -sso": {}, "segfault": {3}, "single OR sign on": {1, 2},
@@ -179,7 +180,7 @@ type attributeNames []string
 func (n attributeNames) HasAttribute(name string) bool { return slices.Contains(n, name) }
 
 func TestConditionsBecomeAFilter(t *testing.T) {
-	environment := Environment{Attributes: attributeNames{"status", "created", "priority", "salary"}}
+	environment := parser.Environment{Attributes: attributeNames{"status", "created", "priority", "salary"}}
 	for _, test := range []struct {
 		query, filter string
 		expected      []int
@@ -206,13 +207,13 @@ func TestConditionsBecomeAFilter(t *testing.T) {
 		assert.Equal(t, expectedFilter, filter, test.query)
 		assert.Equal(t, test.expected, found, test.query)
 	}
-	_, err := ParseRequest(getPreset(t, "english"), &pb.SearchRequest{Query: "vpn OR status:open"}, environment).ParseFilter(nil, time.Time{})
+	_, err := parser.ParseRequest(getPreset(t, "english"), &pb.SearchRequest{Query: "vpn OR status:open"}, environment).ParseFilter(nil, time.Time{})
 	require.ErrorContains(t, err, `"status"`)
 }
 
 func TestAWordThatANDJoinsToAConditionIsRequired(t *testing.T) {
 	request := &pb.SearchRequest{Query: "printer vpn AND status:open", MatchAny: true}
-	found, _ := searchBodies(t, getPreset(t, "english"), request, Environment{Attributes: attributeNames{"status"}}, "vpn", "printer")
+	found, _ := searchBodies(t, getPreset(t, "english"), request, parser.Environment{Attributes: attributeNames{"status"}}, "vpn", "printer")
 	assert.Equal(t, []int{0}, found)
 }
 
@@ -220,7 +221,7 @@ func TestADocumentIDMayBeQuotedOrTypedAsAPrefix(t *testing.T) {
 	for query, expected := range map[string]string{
 		" #48213 ": "48213", "48213*": "48213", `"ticket:9"`: "ticket:9", "“#48213”": "48213", "##77": "#77", "printer": "", "-faq-vpn": "-faq-vpn", "_": "_", "-error:e-1": "", "48213 vpn": "",
 	} {
-		assert.Equal(t, expected, ParseQuery(getPreset(t, "english"), query, false).GetDocumentID(), query)
+		assert.Equal(t, expected, parser.ParseQuery(getPreset(t, "english"), query, false).DocumentID, query)
 	}
 }
 
@@ -234,10 +235,10 @@ func buildLargestSet() []string {
 
 func TestSynonymsEndAtTheFirstSetThatExceedsTheLimit(t *testing.T) {
 	scheme, request := getPreset(t, "simple"), &pb.SearchRequest{Query: strings.Repeat("large ", 5) + "laptop", MatchAny: true}
-	found, query := searchBodies(t, scheme, request, Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{buildLargestSet(), {"laptop", "notebook"}})}, "entry1", "notebook")
+	found, query := searchBodies(t, scheme, request, parser.Environment{Synonyms: mustEncodeSynonyms(t, synonym.Sets{buildLargestSet(), {"laptop", "notebook"}})}, "entry1", "notebook")
 	assert.Equal(t, []int{0}, found)
 	request.Expansion = query.GetExpansion()
-	assert.Equal(t, query.terms, ParseRequest(scheme, request, Environment{}).terms)
+	assert.Equal(t, query.Terms, parser.ParseRequest(scheme, request, parser.Environment{}).Terms)
 }
 
 func TestAbsentPrefixesChangeNoPassage(t *testing.T) {
@@ -245,8 +246,8 @@ func TestAbsentPrefixesChangeNoPassage(t *testing.T) {
 	scheme := getPreset(t, "english")
 	view := buildIndex(scheme, reference.Document{ID: "a", Body: body}).GetView()
 	buildPassages := func(text string) []*pb.Passage {
-		query := ParseQuery(scheme, text, true)
-		statistics, err := view.NewLookup(query).CollectStatistics()
+		query := parser.ParseQuery(scheme, text, true)
+		statistics, err := view.NewLookup(query.Plan).CollectStatistics()
 		require.NoError(t, err)
 		return mustBuildPassages(t, query, statistics, body, document.PlainText)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/blockcache"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
@@ -161,9 +162,9 @@ func copyToCachedFile(t testing.TB, cache *blockcache.Cache, s *segment.Segment)
 }
 
 // searchView searches view with its own statistics.
-func searchView(t testing.TB, view *View, query *Query, options Options) []Hit {
+func searchView(t testing.TB, view *View, query *parser.Query, options Options) []Hit {
 	var err error
-	lookup := view.NewLookup(query)
+	lookup := view.NewLookup(query.Plan)
 	options.Statistics, err = lookup.CollectStatistics()
 	if err != nil {
 		t.Fatal(err)

@@ -6,17 +6,19 @@ import (
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
+
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 )
 
 // FindMatches sets ordinals to those of the matches on all pages. Unless acceptsEach, it may include
 // matches that Options.Accept would reject, for a caller that can decide on all of them at once.
 func (l *Lookup) FindMatches(ctx context.Context, options Options, acceptsEach bool, ordinals *bitset.BitSet) error {
 	matches := documentSet(ordinals.Words())
-	matches.resetEmpty(len(l.view.locations))
+	matches.ResetEmpty(len(l.view.locations))
 	ordinals.SetBitsetFrom(matches)
 	return l.runSearcher(ctx, &options, func(s *searcher) error {
 		if pinned := s.collector.pinned; pinned.source != nil {
-			matches.addDocument(uint32(options.Pinned.Ordinal))
+			matches.AddBit(uint32(options.Pinned.Ordinal))
 		}
 		return s.visitPasses(func() error {
 			return s.visitSegments(func() error {
@@ -24,7 +26,7 @@ func (l *Lookup) FindMatches(ctx context.Context, options Options, acceptsEach b
 					return err
 				}
 				s.source.addOrdinals(matches, s.matches.documents)
-				return s.lookup.addWork(len(s.matches.documents))
+				return s.lookup.AddWork(len(s.matches.documents))
 			})
 		})
 	})
@@ -33,22 +35,24 @@ func (l *Lookup) FindMatches(ctx context.Context, options Options, acceptsEach b
 // addOrdinals adds the ordinal of each of documents to ordinals.
 func (m *membership) addOrdinals(ordinals, documents documentSet) {
 	byDocument := m.ordinals
-	for document := range documents.listDocuments {
-		ordinals.addDocument(uint32(byDocument[document]))
+	for document := range documents.ListBits {
+		ordinals.AddBit(uint32(byDocument[document]))
 	}
 }
 
 // matchSegment sets s.matches to the live matches of s.source that are inside its mask.
 func (s *matcher) matchSegment(acceptsEach bool) error {
 	// Positions cost more than Options.Accept, which costs more than levels.
-	isConstrained := func(c *clause) bool { return slices.ContainsFunc(c.alternatives, sequence.isConstrained) }
-	if err := s.computeMatches(func(c *clause) bool { return !isConstrained(c) }); err != nil {
+	isConstrained := func(c *queryplan.Clause) bool {
+		return slices.ContainsFunc(c.Alternatives, queryplan.Sequence.IsConstrained)
+	}
+	if err := s.computeMatches(func(c *queryplan.Clause) bool { return !isConstrained(c) }); err != nil {
 		return err
 	}
-	isUnverified := func(c *clause) bool {
-		return isConstrained(c) && (c.isExcluded || &c.alternatives[0] != s.matches.verifiedPhrase)
+	isUnverified := func(c *queryplan.Clause) bool {
+		return isConstrained(c) && (c.IsExcluded || &c.Alternatives[0] != s.matches.verifiedPhrase)
 	}
-	if !acceptsEach && !slices.ContainsFunc(s.query.clauses, func(c clause) bool { return isUnverified(&c) }) {
+	if !acceptsEach && !slices.ContainsFunc(s.query.Clauses, func(c queryplan.Clause) bool { return isUnverified(&c) }) {
 		s.removeImplausible(s.matches.documents)
 		return nil
 	}
@@ -58,13 +62,13 @@ func (s *matcher) matchSegment(acceptsEach bool) error {
 // removeRejected removes the documents of s.source that are dead or that Options.Accept rejects.
 func (s *matcher) removeRejected(documents documentSet) error {
 	s.removeImplausible(documents)
-	s.plausible = slices.AppendSeq(s.plausible[:0], documents.listDocuments)
+	s.plausible = slices.AppendSeq(s.plausible[:0], documents.ListBits)
 	clear(documents)
 	for batch := range slices.Chunk(s.plausible, 2*maxBatchSize) {
 		for _, document := range s.filter.removeRejected(s.source, batch) {
-			documents.addDocument(document)
+			documents.AddBit(document)
 		}
-		if err := s.lookup.addWork(positionsPerSeek * len(batch)); err != nil {
+		if err := s.lookup.AddWork(positionsPerSeek * len(batch)); err != nil {
 			return err
 		}
 	}
@@ -77,21 +81,21 @@ func (s *matcher) removeRejected(documents documentSet) error {
 // Their score is 0.
 func (s *searcher) searchUnscored() error {
 	q := s.query
-	if !q.matchesUnscored || s.collector.threshold > 0 {
+	if !q.MatchesUnscored || s.collector.threshold > 0 {
 		return nil
 	}
-	unscored := clause{isExcluded: true}
-	for term := range q.scoredCount {
-		unscored.alternatives = append(unscored.alternatives, sequence{tokens: []sequenceToken{{term: term}}, prefix: noPrefix})
+	unscored := queryplan.Clause{IsExcluded: true}
+	for term := range q.ScoredCount {
+		unscored.Alternatives = append(unscored.Alternatives, queryplan.Sequence{Tokens: []queryplan.Token{{Term: term}}, Prefix: queryplan.NoPrefix})
 	}
-	for prefix := range q.scoredPrefixCount {
-		unscored.alternatives = append(unscored.alternatives, sequence{prefix: prefix})
+	for prefix := range q.ScoredPrefixCount {
+		unscored.Alternatives = append(unscored.Alternatives, queryplan.Sequence{Prefix: prefix})
 	}
-	err := cmp.Or(s.computeMatches(func(*clause) bool { return true }), s.applyClause(&unscored))
+	err := cmp.Or(s.computeMatches(func(*queryplan.Clause) bool { return true }), s.applyClause(&unscored))
 	if err := cmp.Or(err, s.removeRejected(s.matches.documents)); err != nil {
 		return err
 	}
-	for document := range s.matches.documents.listDocuments {
+	for document := range s.matches.documents.ListBits {
 		if next := (candidate{source: s.source, sourceIndex: s.sourceIndex, document: document}); s.collector.isCompetitive(&next) {
 			s.collector.addCandidate(&next)
 		}
@@ -101,7 +105,7 @@ func (s *searcher) searchUnscored() error {
 
 // scoreCollected sets the scores and the matches of the collector's documents in the segments of the pass.
 func (s *searcher) scoreCollected() error {
-	if first := uint32(s.lookup.firstSource); s.query.scoredPrefixCount == 0 {
+	if first := uint32(s.lookup.firstSource); s.query.ScoredPrefixCount == 0 {
 		return s.scoreCandidates(s.listCollected(first, first+uint32(len(s.segmentWork))))
 	}
 	return s.visitSegments(func() error {
@@ -109,9 +113,9 @@ func (s *searcher) scoreCollected() error {
 		if len(collected) == 0 {
 			return nil
 		}
-		documents.resetEmpty(len(s.source.ordinals))
+		documents.ResetEmpty(len(s.source.ordinals))
 		for _, next := range collected {
-			documents.addDocument(next.document)
+			documents.AddBit(next.document)
 		}
 		s.selection.reset(*documents)
 		if err := s.prefixes.scorePrefixes(0); err != nil {
@@ -148,21 +152,21 @@ func (s *searcher) scoreCandidates(candidates []*candidate) error {
 				candidates[i].score, candidates[i].match = e.batch[i].score, e.batch[i].match
 			}
 		}
-		if candidates = candidates[len(batch):]; s.lookup.passCheckpoint() != nil {
+		if candidates = candidates[len(batch):]; s.lookup.PassCheckpoint() != nil {
 			break
 		}
 	}
-	return s.lookup.checkpointError
+	return s.lookup.CheckpointError
 }
 
 // selectCollected sets documents to the selected ones that the collector has in s.source, and returns their candidates.
 func (s *searcher) selectCollected(documents *documentSet, isSelected func(*candidate) bool) map[uint32]*candidate {
 	collected := map[uint32]*candidate{}
-	documents.resetEmpty(s.source.segment.GetDocumentCount())
+	documents.ResetEmpty(s.source.segment.GetDocumentCount())
 	for _, next := range s.listCollected(s.sourceIndex, s.sourceIndex+1) {
 		if isSelected(next) {
 			collected[next.document] = next
-			documents.addDocument(next.document)
+			documents.AddBit(next.document)
 		}
 	}
 	return collected

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -28,13 +29,13 @@ func findHitsAndCount(t testing.TB, lookup *Lookup, options Options) (hits []Hit
 }
 
 // checkCountAndSort compares the count, and the first pages in an order with many ties, with matches.
-func (s modelState) checkCountAndSort(t *testing.T, query *Query, options Options, matches []reference.Hit) {
+func (s modelState) checkCountAndSort(t *testing.T, query *parser.Query, options Options, matches []reference.Hit) {
 	t.Helper()
 	count := 0
 	for _, view := range s.views {
-		hits, part, err := findHitsAndCount(t, view.NewLookup(query), options)
+		hits, part, err := findHitsAndCount(t, view.NewLookup(query.Plan), options)
 		require.NoError(t, err)
-		expected, err := view.NewLookup(query).Search(t.Context(), options)
+		expected, err := view.NewLookup(query.Plan).Search(t.Context(), options)
 		if require.NoError(t, err); !reflect.DeepEqual(hits, expected) {
 			t.Fatalf("hits=%v, expected %v as without a count", hits, expected)
 		}
@@ -50,7 +51,7 @@ func (s modelState) checkCountAndSort(t *testing.T, query *Query, options Option
 		var hits []Hit
 		for _, view := range s.views {
 			var ordinals bitset.BitSet
-			require.NoError(t, view.NewLookup(query).FindMatches(t.Context(), options, false, &ordinals))
+			require.NoError(t, view.NewLookup(query.Plan).FindMatches(t.Context(), options, false, &ordinals))
 			options.FillPage = func(page Page) error {
 				var ties [10]bitset.BitSet
 				for ordinal := range ordinals.EachSet() {
@@ -61,7 +62,7 @@ func (s modelState) checkCountAndSort(t *testing.T, query *Query, options Option
 				}
 				return nil
 			}
-			part, err := view.NewLookup(query).Search(t.Context(), options)
+			part, err := view.NewLookup(query.Plan).Search(t.Context(), options)
 			require.NoError(t, err)
 			hits = append(hits, part...)
 		}
@@ -84,7 +85,7 @@ func TestPrefixHasTheScoreOfItsBestCompletion(t *testing.T) {
 		"PRIN*": "[{a 2.5} {c 2} {b 1}]", "printing*": "[{c 2} {a 0.5}]", "the*": "[{a 0.5}]", "prin* the*": "[{a 3}]",
 		"prin** -print*": "[{b 1}]", "*": "[{a 0} {b 0} {c 0}]", "-prin*": "[]", `"prin*"`: "[]", "y*": "[]",
 	} {
-		if actual := fmt.Sprint(convertHits(searchView(t, view, ParseQuery(scheme, text, false), Options{Limit: 10}))); actual != expected {
+		if actual := fmt.Sprint(convertHits(searchView(t, view, parser.ParseQuery(scheme, text, false), Options{Limit: 10}))); actual != expected {
 			t.Errorf("query=%q: hits=%s, expected %s", text, actual, expected)
 		}
 	}
@@ -96,7 +97,7 @@ func TestHTMLSnippetIsVisibleText(t *testing.T) {
 	document := reference.Document{ID: "d", Title: "<b>Menu</b>", Body: filler + "<p>The <b>ca</b>f&eacute; is &lt;open&gt;</p>" + filler}
 	view := buildIndex(scheme, document).GetView()
 	for text, expected := range map[string][]string{"café": {"café"}, "CAF*": {"café"}, "<open>": {"open"}, "menu": nil} {
-		query := ParseQuery(scheme, text, false)
+		query := parser.ParseQuery(scheme, text, false)
 		snippet, ranges := mustBuildSnippet(t, query, searchView(t, view, query, Options{Limit: 1})[0], []byte(document.Body))
 		var highlights []string
 		for _, highlight := range ranges {
@@ -106,7 +107,7 @@ func TestHTMLSnippetIsVisibleText(t *testing.T) {
 			t.Errorf("query=%q: snippet=%q, highlights=%q, expected visible text and %q", text, snippet, highlights, expected)
 		}
 	}
-	if hits := searchView(t, view, ParseQuery(scheme, "hidden script amp b", true), Options{Limit: 1}); len(hits) > 0 {
+	if hits := searchView(t, view, parser.ParseQuery(scheme, "hidden script amp b", true), Options{Limit: 1}); len(hits) > 0 {
 		t.Errorf("hits=%v, expected markup not to match", hits)
 	}
 }
@@ -134,7 +135,7 @@ func TestRandomHTMLMatchesReference(t *testing.T) {
 		references := []*reference.Index{reference.NewIndex(scheme, pages), reference.NewIndex(scheme.WithoutHTML(), visibleDocuments)}
 		for range 20 {
 			text, matchAny := generateQuery(random), random.IntN(2) == 0
-			query := ParseQuery(scheme, text, matchAny)
+			query := parser.ParseQuery(scheme, text, matchAny)
 			hits := searchView(t, view, query, Options{Limit: 5})
 			for _, index := range references {
 				if err := reference.CompareHits(index.Search(text, matchAny), convertHits(hits), 5); err != nil {
@@ -159,7 +160,7 @@ func TestDocumentThatIsAGroupByItselfIsOnOnePageOnly(t *testing.T) {
 	view := buildIndex(scheme, reference.Document{ID: "a", Body: "vpn"}, reference.Document{ID: "b", Body: "vpn"}).GetView()
 	// Both now score below the end of the first page, on which "a" was.
 	after := &After{Score: 100, Groups: []uint64{attribute.HashSingleGroup([]byte("a"))}}
-	hits := searchView(t, view, ParseQuery(scheme, "vpn", false), Options{Limit: 2, After: after, GetGroup: func(Ordinal) uint64 { return 0 }})
+	hits := searchView(t, view, parser.ParseQuery(scheme, "vpn", false), Options{Limit: 2, After: after, GetGroup: func(Ordinal) uint64 { return 0 }})
 	require.Len(t, hits, 1)
 	require.Equal(t, "b", hits[0].ID)
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
@@ -28,22 +29,22 @@ func (e *evaluator) locateMatch(scored *evaluation) {
 	}
 	if position, found := e.findMatch(scored, layout.BodyStart, segment.NoPosition, nil); found {
 		scored.match = bodyMatch{true, layout.FindChunk(position), position}
-	} else if !slices.ContainsFunc(e.lookup.query.highlighter.withPrefix, (*sequence).isConstrained) {
+	} else if !slices.ContainsFunc(e.lookup.query.Highlights.WithPrefix, (*queryplan.Sequence).IsConstrained) {
 		scored.match = scored.prefixes.match
 	}
 }
 
 // findMatch returns the position of a phrase, or else of the best-surrounded term or completion, from start to end.
 func (e *evaluator) findMatch(scored *evaluation, start, end uint32, completions []chunkTerm) (position uint32, found bool) {
-	for _, phrase := range e.lookup.query.highlighter.bodyPhrases {
-		if position, found = e.findPhrase(phrase.tokens, phrase, scored, start); found && position < end {
+	for _, phrase := range e.lookup.query.Highlights.BodyPhrases {
+		if position, found = e.findPhrase(phrase.Tokens, phrase, scored, start); found && position < end {
 			return position, true
 		}
 	}
 	present := make([]chunkTerm, 0, maxShownTerms)
 	for i := 0; i < len(e.ranked) && len(present) < maxShownTerms; i++ {
 		positions := e.getPositions(scored, e.ranked[i].index)
-		if positions = positions[countBelow(positions, start):]; e.ranked[i].isStandalone && len(positions) > 0 && positions[0] < end {
+		if positions = positions[countBelow(positions, start):]; e.ranked[i].IsStandalone && len(positions) > 0 && positions[0] < end {
 			present = append(present, chunkTerm{positions[:countBelow(positions, end)], e.ranked[i].chunk.factor})
 		}
 	}
@@ -94,13 +95,13 @@ func (s *searcher) locateCompletions() error {
 	source, documents := s.source.segment, &s.matches.candidates
 	hits := s.selectCollected(documents, func(hit *candidate) bool { return !hit.match.isFound })
 	setMatch := func(document, start uint32) {
-		if layout := s.evaluator.loadLayout(source, document); documents.getBit(document) != 0 && start >= layout.BodyStart {
+		if layout := s.evaluator.loadLayout(source, document); documents.GetBit(document) != 0 && start >= layout.BodyStart {
 			hits[document].match = bodyMatch{true, layout.FindChunk(start), start}
-			documents.removeDocument(document)
+			documents.RemoveBit(document)
 		}
 	}
-	for _, alternative := range s.query.highlighter.withPrefix {
-		if alternative.isTitleOnly || !s.hasAllTerms(alternative) {
+	for _, alternative := range s.query.Highlights.WithPrefix {
+		if alternative.IsTitleOnly || !s.hasAllTerms(alternative) {
 			continue
 		}
 		if err := s.visitCompleted(alternative, *documents, setMatch); err != nil {
@@ -118,9 +119,9 @@ func (s *searcher) relocateWithCompletions() error {
 	getChunkRange := func(document uint32) (start, end uint32) {
 		return e.loadLayout(s.source.segment, document).GetPositionRange(hits[document].match.chunk)
 	}
-	completions, alternatives := map[uint32][]chunkTerm{}, s.query.highlighter.withPrefix
+	completions, alternatives := map[uint32][]chunkTerm{}, s.query.Highlights.WithPrefix
 	for _, alternative := range alternatives[:min(len(alternatives), maxShownTerms)] {
-		if len(hits) == 0 || alternative.isTitleOnly || !s.hasAllTerms(alternative) {
+		if len(hits) == 0 || alternative.IsTitleOnly || !s.hasAllTerms(alternative) {
 			continue
 		}
 		starts := map[uint32][]uint32{}
@@ -134,7 +135,7 @@ func (s *searcher) relocateWithCompletions() error {
 		}
 		for document, positions := range starts {
 			slices.Sort(positions)
-			completions[document] = append(completions[document], chunkTerm{positions, s.query.prefixWeights[alternative.prefix]})
+			completions[document] = append(completions[document], chunkTerm{positions, s.query.PrefixWeights[alternative.Prefix]})
 		}
 	}
 	for range e.listBatches(s.listUnbounded(slices.Sorted(maps.Keys(completions)))) {
@@ -145,7 +146,7 @@ func (s *searcher) relocateWithCompletions() error {
 			start, end := getChunkRange(next.document)
 			hits[next.document].match.position, _ = e.findMatch(next, start, end, completions[next.document])
 		}
-		if err := s.lookup.passCheckpoint(); err != nil {
+		if err := s.lookup.PassCheckpoint(); err != nil {
 			return err
 		}
 	}

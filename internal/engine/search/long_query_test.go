@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -23,8 +24,8 @@ func TestLongQueriesHoldFewSegmentsAtATime(t *testing.T) {
 			documents = append(documents, document.Document)
 		}
 		text := buildDistinctWords([]int{2400, 300}[min(seed, 1)]) + suffix
-		query, view := ParseQuery(m.scheme, text, true), m.indexes[0].GetView()
-		lookup, pairCount := view.NewLookup(query), 0
+		query, view := parser.ParseQuery(m.scheme, text, true), m.indexes[0].GetView()
+		lookup, pairCount := view.NewLookup(query.Plan), 0
 		lookup.Checkpoint = func() error {
 			pairCount = max(pairCount, len(lookup.postings))
 			return nil
@@ -37,7 +38,7 @@ func TestLongQueriesHoldFewSegmentsAtATime(t *testing.T) {
 		require.NoError(t, reference.CompareHits(expected, convertHits(hits), 150))
 		require.Len(t, expected, total)
 		require.Positive(t, pairCount)
-		require.LessOrEqual(t, pairCount, max(maxPairCount, len(query.terms)))
+		require.LessOrEqual(t, pairCount, max(maxPairCount, len(query.Terms)))
 		require.Empty(t, lookup.postings)
 	}
 }
@@ -45,7 +46,7 @@ func TestLongQueriesHoldFewSegmentsAtATime(t *testing.T) {
 func TestASaturatedChunkSumRulesNothingOut(t *testing.T) {
 	scheme, text := mustParseScheme(t, analysis.BenchmarkSchemeJSON), buildDistinctWords(3*maxSummedTerms)
 	base := buildIndex(scheme, reference.Document{ID: "a", Body: text}, reference.Document{ID: "b", Body: "other"}).GetView()
-	query, extended := ParseQuery(scheme, text, true), NewIndex()
+	query, extended := parser.ParseQuery(scheme, text, true), NewIndex()
 	extended.Add(extendSegment(t, base.sources[0]), []Ordinal{0, 1})
 	expected := searchView(t, base, query, Options{Limit: 1})
 	require.Equal(t, expected, searchView(t, extended.GetView(), query, Options{Limit: 1, MinScore: expected[0].Score}))
@@ -73,8 +74,8 @@ func TestManyPrefixesMatchReference(t *testing.T) {
 		index := reference.NewIndex(m.scheme, documents)
 		for _, suffix := range []string{"", " vpn", " (error AND NOT token)", " -reset"} {
 			text := "wa* wb* wc* wd* we* inter* us* caf* to*" + suffix
-			query := ParseQuery(m.scheme, text, true)
-			require.True(t, query.hasManyPrefixes())
+			query := parser.ParseQuery(m.scheme, text, true)
+			require.True(t, hasManyPrefixes(query.Plan))
 			hits := searchView(t, m.indexes[0].GetView(), query, Options{Limit: 7})
 			require.NoError(t, reference.CompareHits(index.Search(text, true), convertHits(hits), 7), text)
 		}
@@ -93,7 +94,7 @@ func TestRepeatedPrefixesAndPhrasesAreMatchedOnce(t *testing.T) {
 		}
 		index, random := reference.NewIndex(m.scheme, documents), rand.New(rand.NewPCG(seed, 1))
 		measureWork := func(text string, matchAny bool) int {
-			lookup := m.indexes[0].GetView().NewLookup(ParseQuery(m.scheme, text, matchAny))
+			lookup := m.indexes[0].GetView().NewLookup(parser.ParseQuery(m.scheme, text, matchAny).Plan)
 			statistics, err := lookup.CollectStatistics()
 			require.NoError(t, err)
 			hits, total, err := findHitsAndCount(t, lookup, Options{Statistics: statistics, Limit: 7})
@@ -101,7 +102,7 @@ func TestRepeatedPrefixesAndPhrasesAreMatchedOnce(t *testing.T) {
 			expected := index.Search(text, matchAny)
 			require.NoError(t, reference.CompareHits(expected, convertHits(hits), 7), text)
 			require.Len(t, expected, total, text)
-			return lookup.getTotalWork()
+			return lookup.GetTotalWork()
 		}
 		const groups = `(w* OR -w*) ("the w*" OR -"the w*") `
 		require.Less(t, measureWork(strings.Repeat(groups, 40), false), 5*measureWork(groups, false))

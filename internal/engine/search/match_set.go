@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
@@ -19,7 +20,7 @@ type matchSet struct {
 	postings              []uint32
 	wordCounts            []uint16 // by document
 	// verifiedPhrase, unless nil, is a required phrase that computeMatches has found in each of documents.
-	verifiedPhrase *sequence
+	verifiedPhrase *queryplan.Sequence
 	repeated       repeatedMatches
 }
 
@@ -33,13 +34,13 @@ type matcher struct {
 	selection    selection
 	batch        []uint32 // of visitCompleted
 	plausible    []uint32 // of removeRejected
-	phraseTokens []sequenceToken
+	phraseTokens []queryplan.Token
 	unbounded    []pendingDocument
 }
 
 // computeMatches sets s.matches to the documents of s.source that have the required terms and words, and
 // satisfy the selected clauses.
-func (s *matcher) computeMatches(isSelected func(*clause) bool) error {
+func (s *matcher) computeMatches(isSelected func(*queryplan.Clause) bool) error {
 	s.resetMatches()
 	s.matches.verifiedPhrase = nil
 	return cmp.Or(s.applyRequiredTerms(), s.applyClauses(isSelected), s.applyMinWordCount())
@@ -50,25 +51,25 @@ func (s *matcher) resetMatches() {
 	documents, documentCount := &s.matches.documents, s.source.segment.GetDocumentCount()
 	switch {
 	case len(s.listed) > 0:
-		documents.resetEmpty(documentCount)
+		documents.ResetEmpty(documentCount)
 	case s.getMask(documentCount/8) != nil:
-		documents.copyFrom(s.mask)
+		documents.CopyFrom(s.mask)
 	default:
-		documents.resetFull(documentCount)
+		documents.ResetFull(documentCount)
 	}
 	for _, address := range s.listed {
-		documents.addDocument(uint32(address))
+		documents.AddBit(uint32(address))
 	}
 }
 
 // applyRequiredTerms leaves the documents with every required term in s.matches.
 func (s *matcher) applyRequiredTerms() error {
 	for _, list := range s.lists {
-		if !list.term.isRequired || s.matches.documents.isEmpty() {
+		if !list.term.IsRequired || s.matches.documents.IsEmpty() {
 			break
 		}
 		var err error
-		if phrase := s.query.findRequiredPhrase(list.term.index); list == s.lists[0] && phrase != nil && len(s.listed) == 0 {
+		if phrase := findRequiredPhrase(s.query, list.term.index); list == s.lists[0] && phrase != nil && len(s.listed) == 0 {
 			err = s.setPhraseCandidates(list, phrase)
 		} else {
 			err = s.intersectPostings(s.matches.documents, list.Postings)
@@ -81,19 +82,19 @@ func (s *matcher) applyRequiredTerms() error {
 }
 
 // setPhraseCandidates sets s.matches to the documents that may contain phrase, which has the term of list.
-func (s *matcher) setPhraseCandidates(list *termList, phrase *sequence) error {
+func (s *matcher) setPhraseCandidates(list *termList, phrase *queryplan.Sequence) error {
 	m, source := &s.matches, s.source.segment
-	if clear(m.documents); len(phrase.parts)+len(phrase.markers) == 0 && !phrase.hasPrefix() && !phrase.isTitleOnly {
+	if clear(m.documents); len(phrase.Parts)+len(phrase.Markers) == 0 && !phrase.HasPrefix() && !phrase.IsTitleOnly {
 		m.verifiedPhrase = phrase
 	}
 	return s.visitReadable(&list.PositionList, func(positions []uint32) error {
 		positions, offset := s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
 		s.reader.visitByDocument(source, positions, m.verifiedPhrase != nil, func(document uint32, positions []uint32) {
-			if m.verifiedPhrase == nil || s.isWithinField(document, positions, offset, phrase.lastOffset-offset) {
-				m.documents.addDocument(document)
+			if m.verifiedPhrase == nil || s.isWithinField(document, positions, offset, phrase.LastOffset-offset) {
+				m.documents.AddBit(document)
 			}
 		})
-		return s.lookup.checkpointError
+		return s.lookup.CheckpointError
 	})
 }
 
@@ -110,11 +111,11 @@ func (s *matcher) isWithinField(document uint32, positions []uint32, countBefore
 }
 
 // applyClauses leaves the documents in s.matches that satisfy the selected clauses. It must follow applyRequiredTerms.
-func (s *matcher) applyClauses(isSelected func(*clause) bool) error {
+func (s *matcher) applyClauses(isSelected func(*queryplan.Clause) bool) error {
 	s.matches.repeated.reset(s.query, s.matches.documents)
-	for i := range s.query.clauses {
-		c := &s.query.clauses[i]
-		if c.isImplied && len(c.alternatives) == 1 && !c.needsMatchSet() || !isSelected(c) {
+	for i := range s.query.Clauses {
+		c := &s.query.Clauses[i]
+		if c.IsImplied && len(c.Alternatives) == 1 && !c.NeedsMatchSet() || !isSelected(c) {
 			continue
 		}
 		if err := s.applyClause(c); err != nil {
@@ -125,74 +126,74 @@ func (s *matcher) applyClauses(isSelected func(*clause) bool) error {
 }
 
 // applyClause leaves the documents in s.matches that satisfy c.
-func (s *matcher) applyClause(c *clause) error {
+func (s *matcher) applyClause(c *queryplan.Clause) error {
 	m, err := &s.matches, s.findUnmatched(c)
-	if c.isExcluded {
+	if c.IsExcluded {
 		m.documents, m.unmatched = m.unmatched, m.documents
 	} else {
-		m.documents.removeAll(m.unmatched)
+		m.documents.RemoveAll(m.unmatched)
 	}
 	return err
 }
 
-// applyMinWordCount leaves the documents with Query.minWordCount words in s.matches.
+// applyMinWordCount leaves the documents with Plan.MinWordCount words in s.matches.
 func (s *matcher) applyMinWordCount() error {
 	m, q := &s.matches, s.query
-	if q.minWordCount == 0 {
+	if q.MinWordCount == 0 {
 		return nil
 	}
 	m.wordCounts = resetSlice(m.wordCounts, s.source.segment.GetDocumentCount())
-	for i := range q.words {
-		if err := s.findUnmatched(&q.words[i]); err != nil {
+	for i := range q.Words {
+		if err := s.findUnmatched(&q.Words[i]); err != nil {
 			return err
 		}
-		m.candidates.copyFrom(m.documents)
-		m.candidates.removeAll(m.unmatched)
-		for document := range m.candidates.listDocuments {
+		m.candidates.CopyFrom(m.documents)
+		m.candidates.RemoveAll(m.unmatched)
+		for document := range m.candidates.ListBits {
 			m.wordCounts[document]++
 		}
 	}
-	for document := range m.documents.listDocuments {
-		if int(m.wordCounts[document]) < q.minWordCount {
-			m.documents.removeDocument(document)
+	for document := range m.documents.ListBits {
+		if int(m.wordCounts[document]) < q.MinWordCount {
+			m.documents.RemoveBit(document)
 		}
 	}
 	return nil
 }
 
 // findUnmatched sets s.matches.unmatched to the documents of s.matches without any alternative or conjunction of c.
-func (s *matcher) findUnmatched(c *clause) error {
+func (s *matcher) findUnmatched(c *queryplan.Clause) error {
 	m := &s.matches
-	m.unmatched.copyFrom(m.documents)
-	for i := 0; i < len(c.alternatives) && !m.unmatched.isEmpty(); i++ {
+	m.unmatched.CopyFrom(m.documents)
+	for i := 0; i < len(c.Alternatives) && !m.unmatched.IsEmpty(); i++ {
 		removeMatched := s.removeMatched
-		if c.alternatives[i].repeatedNumber > 0 {
+		if c.Alternatives[i].RepeatedNumber > 0 {
 			removeMatched = s.removeRepeated
 		}
-		if err := removeMatched(&c.alternatives[i]); err != nil {
+		if err := removeMatched(&c.Alternatives[i]); err != nil {
 			return err
 		}
 	}
-	if len(c.conjunctions) == 0 {
+	if len(c.Conjunctions) == 0 {
 		return nil
 	}
 	documents, unmatched := slices.Clone(m.documents), slices.Clone(m.unmatched)
-	for _, conjunction := range c.conjunctions {
-		m.documents.copyFrom(unmatched)
-		for i := 0; i < len(conjunction) && !m.documents.isEmpty(); i++ {
-			if err := cmp.Or(s.applyClause(&conjunction[i]), s.lookup.addWork(len(documents))); err != nil {
+	for _, conjunction := range c.Conjunctions {
+		m.documents.CopyFrom(unmatched)
+		for i := 0; i < len(conjunction) && !m.documents.IsEmpty(); i++ {
+			if err := cmp.Or(s.applyClause(&conjunction[i]), s.lookup.AddWork(len(documents))); err != nil {
 				return err
 			}
 		}
-		unmatched.removeAll(m.documents)
+		unmatched.RemoveAll(m.documents)
 	}
 	m.documents, m.unmatched = documents, unmatched
 	return nil
 }
 
 // hasAllTerms reports whether s.source has each term that alternative needs.
-func (s *matcher) hasAllTerms(alternative *sequence) bool {
-	for term := range alternative.listTerms {
+func (s *matcher) hasAllTerms(alternative *queryplan.Sequence) bool {
+	for term := range alternative.ListTerms {
 		if s.postings[term].GetCount() == 0 {
 			return false
 		}
@@ -201,47 +202,47 @@ func (s *matcher) hasAllTerms(alternative *sequence) bool {
 }
 
 // removeMatched removes the documents that contain alternative from s.matches.unmatched.
-func (s *matcher) removeMatched(alternative *sequence) error {
+func (s *matcher) removeMatched(alternative *queryplan.Sequence) error {
 	if !s.hasAllTerms(alternative) {
 		return nil
 	}
 	m := &s.matches
-	m.candidates.copyFrom(m.unmatched)
-	for term := range alternative.listTerms {
-		if s.terms[term].isRequired {
+	m.candidates.CopyFrom(m.unmatched)
+	for term := range alternative.ListTerms {
+		if s.terms[term].IsRequired {
 			continue
 		}
-		if err := s.intersectPostings(m.candidates, &s.postings[term]); err != nil || m.candidates.isEmpty() {
+		if err := s.intersectPostings(m.candidates, &s.postings[term]); err != nil || m.candidates.IsEmpty() {
 			return err
 		}
 	}
-	if alternative.hasPrefix() {
+	if alternative.HasPrefix() {
 		return s.removeCompleted(alternative)
 	}
-	if !alternative.isConstrained() {
-		m.unmatched.removeAll(m.candidates)
+	if !alternative.IsConstrained() {
+		m.unmatched.RemoveAll(m.candidates)
 		return nil
 	}
-	m.postings = slices.AppendSeq(m.postings[:0], m.candidates.listDocuments)
+	m.postings = slices.AppendSeq(m.postings[:0], m.candidates.ListBits)
 	return s.removeVerified(alternative, m.postings)
 }
 
 // removeCompleted is removeMatched for the candidates of an alternative with a prefix.
-func (s *matcher) removeCompleted(alternative *sequence) error {
-	m, completion := &s.matches, &s.postings[s.query.completionTerm]
-	if alternative.isConstrained() {
-		return s.visitCompleted(alternative, m.candidates, func(document, _ uint32) { m.unmatched.removeDocument(document) })
+func (s *matcher) removeCompleted(alternative *queryplan.Sequence) error {
+	m, completion := &s.matches, &s.postings[s.query.CompletionTerm]
+	if alternative.IsConstrained() {
+		return s.visitCompleted(alternative, m.candidates, func(document, _ uint32) { m.unmatched.RemoveBit(document) })
 	}
 	s.selection.reset(m.candidates)
-	m.marked.resetEmpty(len(s.source.ordinals))
-	err := s.reader.visitCompletions(s.source.segment, s.query.prefixes[alternative.prefix], 0, completion, func() error { return s.markSelected(completion) })
-	m.marked.retainAll(m.candidates)
-	m.unmatched.removeAll(m.marked)
+	m.marked.ResetEmpty(len(s.source.ordinals))
+	err := s.reader.visitCompletions(s.source.segment, s.query.Prefixes[alternative.Prefix], 0, completion, func() error { return s.markSelected(completion) })
+	m.marked.RetainAll(m.candidates)
+	m.unmatched.RemoveAll(m.marked)
 	return err
 }
 
 // removeVerified is removeMatched for increasing documents that have all terms of alternative, which has no prefix.
-func (s *matcher) removeVerified(alternative *sequence, documents []uint32) error {
+func (s *matcher) removeVerified(alternative *queryplan.Sequence, documents []uint32) error {
 	m, e := &s.matches, &s.evaluator
 	for range e.listBatches(s.selectByPhrase(s.listUnbounded(documents), alternative)) {
 		matched, err := e.findSequence(alternative, e.remaining)
@@ -249,7 +250,7 @@ func (s *matcher) removeVerified(alternative *sequence, documents []uint32) erro
 			return err
 		}
 		for _, next := range matched {
-			m.unmatched.removeDocument(next.document)
+			m.unmatched.RemoveBit(next.document)
 		}
 	}
 	return nil
@@ -265,14 +266,14 @@ func (s *matcher) markSelected(postings *segment.Postings) error {
 				marked[i] |= postings.Levels.GetPresence(i)
 			}
 		}
-		return s.lookup.addWork(len(postings.Levels) / 8)
+		return s.lookup.AddWork(len(postings.Levels) / 8)
 	case s.selection.isSeekingCheaper(postings):
-		return s.visitSelected(postings, func(document uint32, _ []uint32) { marked.addDocument(document) })
+		return s.visitSelected(postings, func(document uint32, _ []uint32) { marked.AddBit(document) })
 	}
 	return s.decodeSelected(postings, func(positions []uint32) {
 		r.documents = s.source.segment.FindDocuments(r.documents, positions)
 		for _, document := range r.documents {
-			marked.addDocument(document)
+			marked.AddBit(document)
 		}
 	})
 }
@@ -280,17 +281,17 @@ func (s *matcher) markSelected(postings *segment.Postings) error {
 // intersectPostings removes the documents that lack a term.
 func (s *matcher) intersectPostings(documents documentSet, postings *segment.Postings) error {
 	if postings.Levels != nil {
-		documents.intersectLevels(postings.Levels)
-		return s.lookup.addWork(len(postings.Levels) / 8)
+		intersectLevels(documents, postings.Levels)
+		return s.lookup.AddWork(len(postings.Levels) / 8)
 	}
-	if source := s.source.segment; source.IsExtended() && int(postings.Counts.Chunks) < positionsPerSeek*documents.countDocuments() {
-		documents.retainAll(s.presence.findPresent(source, postings, documentRange{0, uint32(source.GetDocumentCount())}, documents))
-		return s.lookup.addWork(int(postings.Counts.Chunks) + len(documents))
+	if source := s.source.segment; source.IsExtended() && int(postings.Counts.Chunks) < positionsPerSeek*documents.CountBits() {
+		documents.RetainAll(s.presence.findPresent(source, postings, documentRange{0, uint32(source.GetDocumentCount())}, documents))
+		return s.lookup.AddWork(int(postings.Counts.Chunks) + len(documents))
 	}
 	s.selection.reset(documents)
-	s.matches.marked.resetEmpty(len(s.source.ordinals))
+	s.matches.marked.ResetEmpty(len(s.source.ordinals))
 	err := s.markSelected(postings)
-	documents.retainAll(s.matches.marked)
+	documents.RetainAll(s.matches.marked)
 	return err
 }
 

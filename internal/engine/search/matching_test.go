@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -28,7 +29,7 @@ func checkMatch(t *testing.T, scheme *analysis.Scheme, text, body string, isExpe
 	view := buildIndex(scheme, reference.Document{ID: "d", Title: "ticket", Body: body}).GetView()
 	for text, isExpected := range map[string]bool{text: isExpected, "ticket -" + text: !isExpected} {
 		query := parseTestQuery(scheme, text, false)
-		lookup := view.NewLookup(query.Query)
+		lookup := view.NewLookup(query.Plan)
 		statistics, err := lookup.CollectStatistics()
 		require.NoError(t, err)
 		hits, count, err := findHitsAndCount(t, lookup, Options{Statistics: statistics, Limit: 1})
@@ -149,7 +150,7 @@ func TestLoneHyphenIsNoExclusion(t *testing.T) {
 	scheme := getPreset(t, "simple")
 	view := buildIndex(scheme, reference.Document{ID: "d", Body: "backup restore"}).GetView()
 	for _, query := range []string{"backup - OR restore", "backup OR -\u00a0restore"} {
-		require.Len(t, searchView(t, view, ParseQuery(scheme, query, false), Options{Limit: 1}), 1, query)
+		require.Len(t, searchView(t, view, parser.ParseQuery(scheme, query, false), Options{Limit: 1}), 1, query)
 	}
 }
 
@@ -161,7 +162,7 @@ func TestMinWordCountOfOneIsTheDefaultAndStopWordsCount(t *testing.T) {
 		query                          string
 		minWordCount, expectedHitCount int
 	}{{`"vpn token" reset`, 1, 2}, {`"vpn token" reset`, 2, 1}, {"IT reset", 1, 2}, {"IT reset", 2, 0}, {"IT laptop", 2, 1}} {
-		query := ParseQuery(scheme, test.query, true)
+		query := parser.ParseQuery(scheme, test.query, true)
 		query.RequireWords(test.minWordCount)
 		require.Len(t, searchView(t, view, query, Options{Limit: 3}), test.expectedHitCount, test)
 	}
@@ -190,7 +191,7 @@ func TestPresetsFindThePrefixesWithCombiningMarksThatSimpleFinds(t *testing.T) {
 	simple, random := getPreset(t, "simple"), rand.New(rand.NewPCG(1, 1))
 	isFound := func(scheme *analysis.Scheme, text, body string) bool {
 		view := buildIndex(scheme, reference.Document{ID: "d", Body: body}).GetView()
-		return len(searchView(t, view, ParseRequest(scheme, newRequest(text, false, false), Environment{}), Options{Limit: 1})) > 0
+		return len(searchView(t, view, parser.ParseRequest(scheme, newRequest(text, false, false), parser.Environment{}), Options{Limit: 1})) > 0
 	}
 	for _, preset := range analysis.Presets[1:] {
 		scheme, foundCount := getPreset(t, preset.Name), 0

@@ -12,7 +12,7 @@ import (
 // that is now searched with another scorer.
 const (
 	extensionPeriod = 2 * time.Minute
-	// workPerExtendedPosition is the cost of the rewrite for each position, in the units of a workMeter.
+	// workPerExtendedPosition is the cost of the rewrite for each position, in the units of a workmeter.Meter.
 	workPerExtendedPosition = 32
 	// workPerEvaluatedTerm is the cost of scoring one term in one document.
 	workPerEvaluatedTerm = 128
@@ -36,12 +36,12 @@ func (s *planner) addSegmentWork(sourceIndex uint32, work int) {
 
 // recordSegmentWork ends the accounting of a pass. Prefixes use no chunk lists, so they do not count.
 func (s *planner) recordSegmentWork() {
-	scorer := &s.query.scheme.Scorer
+	scorer := &s.query.Scheme.Scorer
 	if last := &s.lookup.view.lookups.scorer; last.Load() != scorer {
 		last.Store(scorer)
 	}
 	for i, work := range s.segmentWork {
-		if source := &s.lookup.view.segments[s.lookup.firstSource+i]; work > 0 && len(s.query.prefixes) == 0 && source.gainsByRewrite(scorer) {
+		if source := &s.lookup.view.segments[s.lookup.firstSource+i]; work > 0 && len(s.query.Prefixes) == 0 && source.gainsByRewrite(scorer) {
 			source.searchWork.Add(int64(work))
 		}
 	}

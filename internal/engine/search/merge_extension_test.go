@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
@@ -23,7 +24,7 @@ func TestASegmentIsExtendedOnlyWhileItsQueryRateRepaysIt(t *testing.T) {
 		index, removedCount := buildIndex(scheme, documents...), 0
 		searchAndMerge := func(queryCount int, interval time.Duration, deleteCount int) (isExtended bool) {
 			for range queryCount {
-				searchView(t, index.GetView(), ParseQuery(scheme, `"the vpn" token`, false), Options{Limit: 10})
+				searchView(t, index.GetView(), parser.ParseQuery(scheme, `"the vpn" token`, false), Options{Limit: 10})
 				time.Sleep(interval)
 				runMerges(t, index)
 			}

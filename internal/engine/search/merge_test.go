@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
@@ -95,7 +96,7 @@ func TestQueriesMakeMergesDue(t *testing.T) {
 	for ordinal := range Ordinal(3) {
 		addDocuments(index, builder, random, ordinal)
 	}
-	view, query := index.GetView(), ParseQuery(scheme, "vpn token", true)
+	view, query := index.GetView(), parser.ParseQuery(scheme, "vpn token", true)
 	searchView(t, view, query, Options{Limit: 1})
 	if view.ClaimMergeCheck() || index.PlanMerge() != nil {
 		t.Fatal("a merge is due after one query, expected none")

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
@@ -134,17 +135,17 @@ func (m *model) pinState() modelState {
 }
 
 // searchViews scores every view with the sum of their statistics and merges the pages.
-func (s modelState) searchViews(t *testing.T, query *Query, options Options, listsAccepted bool) ([]Hit, Statistics) {
+func (s modelState) searchViews(t *testing.T, query *parser.Query, options Options, listsAccepted bool) ([]Hit, Statistics) {
 	sum := &options.Statistics
-	sum.TitleFrequencies, sum.ChunkFrequencies = make([]uint64, query.scoredCount), make([]uint64, query.scoredCount)
+	sum.TitleFrequencies, sum.ChunkFrequencies = make([]uint64, query.ScoredCount), make([]uint64, query.ScoredCount)
 	for _, view := range s.views {
-		part, err := view.NewLookup(query).CollectStatistics()
+		part, err := view.NewLookup(query.Plan).CollectStatistics()
 		require.NoError(t, err)
 		sum.DocumentCount += part.DocumentCount
 		sum.TitleTokenCount += part.TitleTokenCount
 		sum.ChunkCount += part.ChunkCount
 		sum.ChunkTokenCount += part.ChunkTokenCount
-		for i := range query.scoredCount {
+		for i := range query.ScoredCount {
 			sum.TitleFrequencies[i] += part.TitleFrequencies[i]
 			sum.ChunkFrequencies[i] += part.ChunkFrequencies[i]
 		}
@@ -152,7 +153,7 @@ func (s modelState) searchViews(t *testing.T, query *Query, options Options, lis
 	var hits []Hit
 	for _, view := range s.views {
 		options.Grants = newTestGrants(view, options.Accept, listsAccepted)
-		page, err := view.NewLookup(query).Search(t.Context(), options)
+		page, err := view.NewLookup(query.Plan).Search(t.Context(), options)
 		require.NoError(t, err)
 		hits = append(hits, page...)
 	}
@@ -190,7 +191,7 @@ func (s modelState) checkQueries(t *testing.T, random *rand.Rand, queryCount int
 	referenceIndex, fresh := reference.NewIndex(s.scheme, documents), buildIndex(s.scheme, documents...).GetView()
 	for range queryCount {
 		text, matchAny, modulus := generateQuery(random), random.IntN(2) == 0, selectOne[uint64](random, 1, 1, 2, 30)
-		query, description := ParseQuery(s.scheme, text, matchAny), fmt.Sprintf("query=%q, matchAny=%t", text, matchAny)
+		query, description := parser.ParseQuery(s.scheme, text, matchAny), fmt.Sprintf("query=%q, matchAny=%t", text, matchAny)
 		minWordCount := selectOne(random, 0, 0, 0, 1, 2, 5)
 		query.RequireWords(minWordCount)
 		isRejected := func(hit reference.Hit) bool { return byID[hit.ID].timestamp%modulus != 0 }
@@ -199,9 +200,9 @@ func (s modelState) checkQueries(t *testing.T, random *rand.Rand, queryCount int
 		if err := reference.CompareHits(expectedHits, exhaustive, len(documents)); err != nil {
 			t.Fatalf("%s: %v", description, err)
 		}
-		expectedStatistics, err := fresh.NewLookup(query).CollectStatistics()
+		expectedStatistics, err := fresh.NewLookup(query.Plan).CollectStatistics()
 		require.NoError(t, err)
-		if len(exhaustive) > 0 && !query.CanMatch(expectedStatistics) {
+		if len(exhaustive) > 0 && !CanMatch(query.Plan, expectedStatistics) {
 			t.Fatalf("%s: CanMatch is false for %d matches", description, len(exhaustive))
 		}
 		options := Options{Limit: selectOne(random, 1, 3, 10, 50), Accept: func(ordinal Ordinal, timestamp uint64) bool {

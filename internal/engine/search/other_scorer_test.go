@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
@@ -50,7 +51,7 @@ func TestPrefixFindsTitlesUnderAHigherBoost(t *testing.T) {
 			builder.Add(segment.Document{ID: fmt.Sprint(i), TextTimestamp: uint64(i + 1), Title: []byte(title), Body: []byte(body)})
 		}
 		index.Add(builder.Finish(), ordinals)
-		lookup := index.GetView().NewLookup(ParseQuery(scheme, "word*", false))
+		lookup := index.GetView().NewLookup(parser.ParseQuery(scheme, "word*", false).Plan)
 		statistics, err := lookup.CollectStatistics()
 		require.NoError(t, err)
 		hits, err := lookup.Search(t.Context(), Options{Statistics: statistics, Limit: 1})

@@ -6,6 +6,8 @@ import (
 	"sort"
 
 	"github.com/bits-and-blooms/bitset"
+
+	"github.com/genswitch/genswitch/internal/engine/workmeter"
 )
 
 // Locating a document and reading its ID costs as much as testing documentsPerLocation documents in the order of their IDs.
@@ -16,7 +18,7 @@ type Page struct {
 	collector *collector
 	filter    *documentFilter
 	locator   *documentLocator
-	meter     *workMeter
+	meter     *workmeter.Meter
 }
 
 // IsFull reports whether no document can enter the page whose key is above all that have been offered.
@@ -44,7 +46,7 @@ func (p Page) OfferDocument(key []byte, ordinal Ordinal) {
 }
 
 func (p Page) offerCandidate(next *candidate) {
-	if p.meter.addWork(positionsPerSeek) == nil && p.collector.isCompetitive(next) && p.filter.isAccepted(next.source, next.document) {
+	if p.meter.AddWork(positionsPerSeek) == nil && p.collector.isCompetitive(next) && p.filter.isAccepted(next.source, next.document) {
 		if next.sortKey = bytes.Clone(next.sortKey); p.collector.pinned.isSameDocument(next) {
 			next.score = p.collector.pinned.score
 		}
@@ -76,7 +78,7 @@ func (p Page) OfferTies(key []byte, ordinals *bitset.BitSet) {
 				p.offerCandidate(&next)
 			}
 		}
-		if p.meter.addWork(len(documents)) != nil {
+		if p.meter.AddWork(len(documents)) != nil {
 			return
 		}
 	}

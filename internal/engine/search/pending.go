@@ -3,6 +3,8 @@ package search
 import (
 	"cmp"
 	"slices"
+
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 )
 
 const (
@@ -45,7 +47,7 @@ func (s *ranker) evaluatePending() error { return s.evaluateBands(false) }
 // bound, and each band in document order.
 func (s *ranker) evaluateBands(isPartial bool) error {
 	for bandSize := max(s.collector.limit-len(s.collector.heap), minBandSize); len(s.pending) > 0; bandSize *= bandGrowth {
-		if s.prefixBound > 0 && !s.query.hasManyPrefixes() {
+		if s.prefixBound > 0 && !hasManyPrefixes(s.query) {
 			bandSize = max(bandGrowth*bandSize, minPrefixBandSize)
 		} else if s.prefixBound > 0 {
 			// Each band reads all completions again.
@@ -83,7 +85,7 @@ func (s *ranker) evaluateBand() error {
 	if s.collector.getGroup != nil {
 		s.band = s.selectGroupLeaders(s.band)
 	}
-	for _, phrase := range s.query.requiredPhrases {
+	for _, phrase := range s.query.RequiredPhrases {
 		if len(s.band) > 2*minBandSize {
 			s.band = s.selectByPhrase(s.band, phrase)
 		}
@@ -98,12 +100,12 @@ func (s *ranker) evaluateBand() error {
 			return err
 		}
 	}
-	return s.lookup.checkpointError
+	return s.lookup.CheckpointError
 }
 
 // selectGroupLeaders removes the documents whose group has a better hit on this page, or one on an earlier page.
 func (s *ranker) selectGroupLeaders(documents []pendingDocument) []pendingDocument {
-	s.lookup.work += positionsPerSeek * len(documents)
+	s.lookup.Work += positionsPerSeek * len(documents)
 	return slices.DeleteFunc(documents, func(next pendingDocument) bool {
 		return !s.collector.canLeadGroup(&candidate{source: &s.lookup.view.segments[next.sourceIndex], document: next.document}, next.bound+s.prefixBound)
 	})
@@ -164,12 +166,12 @@ func (s *ranker) evaluateBatch(batch []pendingDocument) error {
 	if err := s.filter.listCandidatesIfDue(s.lookup.view); err != nil {
 		return err
 	}
-	return s.lookup.passCheckpoint()
+	return s.lookup.PassCheckpoint()
 }
 
 // setPrefixScores starts the scores of a new batch with s.prefixes.sums.
 func (s *ranker) setPrefixScores() {
-	if s.query.scoredPrefixCount > 0 {
+	if s.query.ScoredPrefixCount > 0 {
 		for _, next := range s.evaluator.remaining {
 			next.prefixes = s.prefixes.sums.getScore(next.document)
 			next.score = next.prefixes.score
@@ -210,7 +212,7 @@ func selectBound(documents []pendingDocument, count int) float64 {
 func (s *ranker) addPending(documents []pendingDocument, consideredCount int) error {
 	s.pending = append(s.pending, documents...)
 	s.consideredCount += consideredCount
-	if err := s.lookup.addWork(len(documents)); err != nil || s.usesMatchSet {
+	if err := s.lookup.AddWork(len(documents)); err != nil || s.usesMatchSet {
 		return err
 	}
 	if len(s.pending) >= maxPendingCount {
@@ -225,12 +227,12 @@ func (s *ranker) addPending(documents []pendingDocument, consideredCount int) er
 }
 
 // applyMatchSet removes the documents of s.band, which are all in s.source, that a clause with a prefix or conjunctions or
-// Query.minWordCount rules out. It sets s.prefixes.sums for the others, unless they are set.
+// Plan.MinWordCount rules out. It sets s.prefixes.sums for the others, unless they are set.
 func (s *ranker) applyMatchSet() error {
 	maxBound, m := 0.0, &s.matches
-	m.documents.resetEmpty(s.source.segment.GetDocumentCount())
+	m.documents.ResetEmpty(s.source.segment.GetDocumentCount())
 	for _, next := range s.band {
-		m.documents.addDocument(next.document)
+		m.documents.AddBit(next.document)
 		maxBound = max(maxBound, next.bound+s.prefixes.getPrefixSlack(next.document))
 	}
 	if s.prefixBound > 0 {
@@ -239,13 +241,13 @@ func (s *ranker) applyMatchSet() error {
 			return err
 		}
 		for _, next := range s.band {
-			isMissing := s.query.requiresPrefix && s.prefixes.sums.documents.getBit(next.document) == 0
+			isMissing := s.query.RequiresPrefix && s.prefixes.sums.documents.GetBit(next.document) == 0
 			if termBound := next.bound + s.prefixes.getPrefixSlack(next.document); isMissing || termBound+s.prefixes.sums.getScore(next.document).score < s.collector.threshold-roundingSlack {
-				m.documents.removeDocument(next.document)
+				m.documents.RemoveBit(next.document)
 			}
 		}
 	}
-	err := cmp.Or(s.applyClauses(func(c *clause) bool { return !c.isImplied && c.needsMatchSet() }), s.applyMinWordCount())
-	s.band = slices.DeleteFunc(s.band, func(next pendingDocument) bool { return m.documents.getBit(next.document) == 0 })
+	err := cmp.Or(s.applyClauses(func(c *queryplan.Clause) bool { return !c.IsImplied && c.NeedsMatchSet() }), s.applyMinWordCount())
+	s.band = slices.DeleteFunc(s.band, func(next pendingDocument) bool { return m.documents.GetBit(next.document) == 0 })
 	return err
 }

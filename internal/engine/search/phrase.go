@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/engine/occurrence"
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
 const (
-	// After maxCursorSteps, an occurrenceFinder takes over. With cursors, a repetitive phrase in a repetitive
+	// After maxCursorSteps, an occurrence.Finder takes over. With cursors, a repetitive phrase in a repetitive
 	// document takes up to the product of their lengths.
 	maxCursorSteps = 1 << 14
 	// The rarest tokens of a phrase reject most documents, so the others are read only if these match.
@@ -24,9 +26,9 @@ type phraseCursor struct {
 // selectByClauses leaves the documents that satisfy the clauses that need no matchSet. Required clauses with
 // several alternatives are checked if isScored, when their terms are loaded anyway, and the others if not.
 func (e *evaluator) selectByClauses(isScored bool) error {
-	for i := range e.lookup.query.clauses {
-		c := &e.lookup.query.clauses[i]
-		if c.isImplied || isScored != (!c.isExcluded && len(c.alternatives) > 1) || c.needsMatchSet() {
+	for i := range e.lookup.query.Clauses {
+		c := &e.lookup.query.Clauses[i]
+		if c.IsImplied || isScored != (!c.IsExcluded && len(c.Alternatives) > 1) || c.NeedsMatchSet() {
 			continue
 		}
 		if err := e.selectByClause(c); err != nil {
@@ -36,13 +38,13 @@ func (e *evaluator) selectByClauses(isScored bool) error {
 	return nil
 }
 
-func (e *evaluator) selectByClause(c *clause) error {
+func (e *evaluator) selectByClause(c *queryplan.Clause) error {
 	e.undecided = append(e.undecided[:0], e.remaining...)
 	for _, next := range e.remaining {
 		next.hasAlternative = false
 	}
-	for i := 0; i < len(c.alternatives) && len(e.undecided) > 0; i++ {
-		matched, err := e.findSequence(&c.alternatives[i], e.undecided)
+	for i := 0; i < len(c.Alternatives) && len(e.undecided) > 0; i++ {
+		matched, err := e.findSequence(&c.Alternatives[i], e.undecided)
 		if err != nil {
 			return err
 		}
@@ -51,58 +53,58 @@ func (e *evaluator) selectByClause(c *clause) error {
 		}
 		e.undecided = slices.DeleteFunc(e.undecided, func(next *evaluation) bool { return next.hasAlternative })
 	}
-	e.remaining = slices.DeleteFunc(e.remaining, func(next *evaluation) bool { return next.hasAlternative == c.isExcluded })
+	e.remaining = slices.DeleteFunc(e.remaining, func(next *evaluation) bool { return next.hasAlternative == c.IsExcluded })
 	return nil
 }
 
 // orderTokens returns the tokens of s from the rarest to the most frequent.
-func (e *evaluator) orderTokens(s *sequence) []sequenceToken {
-	e.tokens = append(e.tokens[:0], s.tokens...)
-	slices.SortStableFunc(e.tokens, func(left, right sequenceToken) int {
-		return cmp.Compare(e.terms[right.term].chunk.factor, e.terms[left.term].chunk.factor)
+func (e *evaluator) orderTokens(s *queryplan.Sequence) []queryplan.Token {
+	e.tokens = append(e.tokens[:0], s.Tokens...)
+	slices.SortStableFunc(e.tokens, func(left, right queryplan.Token) int {
+		return cmp.Compare(e.terms[right.Term].chunk.factor, e.terms[left.Term].chunk.factor)
 	})
 	return e.tokens
 }
 
 // findSequence returns those of documents that contain s, which has no prefix. The result is valid until the next call.
-func (e *evaluator) findSequence(s *sequence, documents []*evaluation) ([]*evaluation, error) {
+func (e *evaluator) findSequence(s *queryplan.Sequence, documents []*evaluation) ([]*evaluation, error) {
 	tokens := e.orderTokens(s)
 	e.matched = append(e.matched[:0], documents...)
 	requireTerm := func(term int) {
 		e.loadTerm(term, e.matched)
 		e.matched = slices.DeleteFunc(e.matched, func(next *evaluation) bool { return len(e.getPositions(next, term)) == 0 })
 	}
-	for _, part := range s.parts {
-		if part.term != noTerm {
-			requireTerm(part.term)
+	for _, part := range s.Parts {
+		if part.Term != queryplan.NoTerm {
+			requireTerm(part.Term)
 		}
 	}
 	for checkedCount := 0; checkedCount < len(tokens) && len(e.matched) > 0; {
 		checkedCount = min(max(4*checkedCount, leadingTokenCount), len(tokens))
 		for _, token := range tokens[:checkedCount] {
-			requireTerm(token.term)
+			requireTerm(token.Term)
 		}
-		if s.isConstrained() {
+		if s.IsConstrained() {
 			e.matched = slices.DeleteFunc(e.matched, func(next *evaluation) bool {
 				start, found := e.findPhrase(tokens[:checkedCount], s, next, 0)
-				return !found || s.isTitleOnly && start >= e.loadLayout(next.source.segment, next.document).BodyStart
+				return !found || s.IsTitleOnly && start >= e.loadLayout(next.source.segment, next.document).BodyStart
 			})
 		}
 	}
-	return e.matched, e.lookup.passCheckpoint()
+	return e.matched, e.lookup.PassCheckpoint()
 }
 
 // findPhrase returns the first position, from start on, at which some tokens of s occur within the title or within the
 // body of a document. Their terms must be loaded. It finds nothing once a checkpoint has failed.
-func (e *evaluator) findPhrase(tokens []sequenceToken, s *sequence, document *evaluation, start uint32) (_ uint32, found bool) {
+func (e *evaluator) findPhrase(tokens []queryplan.Token, s *queryplan.Sequence, document *evaluation, start uint32) (_ uint32, found bool) {
 	cursors, lastOffset := e.phraseCursors[:0], uint32(0)
 	for _, token := range tokens {
-		cursors = append(cursors, phraseCursor{e.getPositions(document, token.term), token.offset})
-		lastOffset = max(lastOffset, token.offset)
+		cursors = append(cursors, phraseCursor{e.getPositions(document, token.Term), token.Offset})
+		lastOffset = max(lastOffset, token.Offset)
 	}
 	e.phraseCursors = cursors
 	// cursors[:next] have a position for a phrase at start.
-	for next, stepCount := 0, 1; stepCount < maxCursorSteps && len(s.parts) == 0; stepCount++ {
+	for next, stepCount := 0, 1; stepCount < maxCursorSteps && len(s.Parts) == 0; stepCount++ {
 		earliest, exists := cursors[next].seekStart(start)
 		switch {
 		case !exists:
@@ -116,7 +118,7 @@ func (e *evaluator) findPhrase(tokens []sequenceToken, s *sequence, document *ev
 			switch {
 			case earliest < bodyStart && bodyStart <= earliest+lastOffset:
 				start, next = bodyStart, 0
-			case len(tokens) == len(s.tokens) && e.lacksMarker(s, document, earliest):
+			case len(tokens) == len(s.Tokens) && e.lacksMarker(s, document, earliest):
 				start, next = earliest+1, 0
 			default:
 				return earliest, true
@@ -127,11 +129,11 @@ func (e *evaluator) findPhrase(tokens []sequenceToken, s *sequence, document *ev
 }
 
 // findFirstStart is findPhrase for all of s, in a time that depends only on the lengths of s and of the document.
-func (e *evaluator) findFirstStart(s *sequence, document *evaluation, start uint32) (_ uint32, found bool) {
+func (e *evaluator) findFirstStart(s *queryplan.Sequence, document *evaluation, start uint32) (_ uint32, found bool) {
 	base, err := e.findStarts(s, []*evaluation{document})
 	bodyStart := e.loadLayout(document.source.segment, document.document).BodyStart
-	for offset := range e.finder.starts.listDocuments {
-		if first := base + offset; first >= start && (first >= bodyStart || first+s.lastOffset < bodyStart) {
+	for offset := range e.finder.Starts.ListBits {
+		if first := base + offset; first >= start && (first >= bodyStart || first+s.LastOffset < bodyStart) {
 			return first, err == nil
 		}
 	}
@@ -139,13 +141,13 @@ func (e *evaluator) findFirstStart(s *sequence, document *evaluation, start uint
 }
 
 // lacksMarker reports whether one of s.markers rules out an occurrence at start.
-func (e *evaluator) lacksMarker(s *sequence, document *evaluation, start uint32) bool {
+func (e *evaluator) lacksMarker(s *queryplan.Sequence, document *evaluation, start uint32) bool {
 	hasTerm := func(term int, position uint32) bool {
 		postings := &e.lookup.getPostings(int(document.sourceIndex))[term]
 		return postings.GetCount() > 0 && postings.HasPositionIn(position, position+1)
 	}
-	return slices.ContainsFunc(s.markers, func(marker sequenceToken) bool {
-		return hasTerm(s.identifierTerm, start+marker.offset) && !hasTerm(marker.term, start+marker.offset)
+	return slices.ContainsFunc(s.Markers, func(marker queryplan.Token) bool {
+		return hasTerm(s.IdentifierTerm, start+marker.Offset) && !hasTerm(marker.Term, start+marker.Offset)
 	})
 }
 
@@ -171,4 +173,29 @@ func findPosition(positions []uint32, target uint32) uint32 {
 		return positions[index]
 	}
 	return segment.NoPosition
+}
+
+// FindStarts sets e.finder.starts for s in the first of documents, and returns the position from which they count. It
+// loads each term for all of documents, so that their cache misses overlap.
+func (e *evaluator) findStarts(s *queryplan.Sequence, documents []*evaluation) (base uint32, err error) {
+	first, source := documents[0], documents[0].source.segment
+	getPositions := func(term int) []uint32 {
+		if !first.occurrences[term].isLoaded && e.lookup.getPostings(int(first.sourceIndex))[term].GetCount() > 0 {
+			e.loadTerm(term, documents)
+		}
+		return e.getPositions(first, term)
+	}
+	base = source.GetStart(first.document)
+	bodyStart, end := e.loadLayout(source, first.document).BodyStart, source.GetStart(first.document+1)
+	findPositions := func(term string) []uint32 {
+		var postings segment.Postings
+		if postings.Reset(source, source.FindTerm([]byte(term))); postings.GetCount() == 0 {
+			return nil
+		}
+		e.reader.positions = postings.AppendRange(e.reader.positions[:0], base, end)
+		return e.reader.positions
+	}
+	// A damaged start must not size an allocation.
+	text := occurrence.Text{GetPositions: getPositions, FindPositions: findPositions, Base: base, BodyStart: bodyStart - base, PositionCount: min(end-base, source.GetPositionCount()), Meter: &e.lookup.Meter}
+	return base, e.finder.FindStarts(s, &text)
 }

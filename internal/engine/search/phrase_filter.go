@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
@@ -11,9 +12,9 @@ import (
 // cost. It is only a filter, since it also finds a phrase across the end of a title or a document.
 
 // findRequiredPhrase returns a phrase with term that every match contains, or nil.
-func (q *Query) findRequiredPhrase(term int) *sequence {
-	for _, phrase := range q.requiredPhrases {
-		if slices.ContainsFunc(phrase.tokens, func(token sequenceToken) bool { return token.term == term }) {
+func findRequiredPhrase(q *queryplan.Plan, term int) *queryplan.Sequence {
+	for _, phrase := range q.RequiredPhrases {
+		if slices.ContainsFunc(phrase.Tokens, func(token queryplan.Token) bool { return token.Term == term }) {
 			return phrase
 		}
 	}
@@ -21,29 +22,29 @@ func (q *Query) findRequiredPhrase(term int) *sequence {
 }
 
 // orderPhrase sets s.phraseTokens to the complete tokens of phrase, from the rarest in a segment to the most frequent.
-func (s *matcher) orderPhrase(phrase *sequence, sourceIndex uint32) []sequenceToken {
+func (s *matcher) orderPhrase(phrase *queryplan.Sequence, sourceIndex uint32) []queryplan.Token {
 	postings := s.lookup.getPostings(int(sourceIndex))
-	s.phraseTokens = append(s.phraseTokens[:0], phrase.tokens...)
-	slices.SortFunc(s.phraseTokens, func(left, right sequenceToken) int {
-		return cmp.Compare(postings[left.term].GetCount(), postings[right.term].GetCount())
+	s.phraseTokens = append(s.phraseTokens[:0], phrase.Tokens...)
+	slices.SortFunc(s.phraseTokens, func(left, right queryplan.Token) int {
+		return cmp.Compare(postings[left.Term].GetCount(), postings[right.Term].GetCount())
 	})
 	return s.phraseTokens
 }
 
 // selectPhrasePositions returns the position at offset in each occurrence of tokens that has its first token of term at one of
 // positions, which it overwrites. It returns nothing once a checkpoint has failed.
-func (s *matcher) selectPhrasePositions(sourceIndex uint32, tokens []sequenceToken, term int, positions []uint32) (_ []uint32, offset uint32) {
+func (s *matcher) selectPhrasePositions(sourceIndex uint32, tokens []queryplan.Token, term int, positions []uint32) (_ []uint32, offset uint32) {
 	source, postings := s.lookup.view.sources[sourceIndex], s.lookup.getPostings(int(sourceIndex))
-	known := slices.IndexFunc(tokens, func(token sequenceToken) bool { return token.term == term })
-	offset = tokens[known].offset
+	known := slices.IndexFunc(tokens, func(token queryplan.Token) bool { return token.Term == term })
+	offset = tokens[known].Offset
 	positions = s.reader.selectByPairs(source, postings, tokens, offset, positions)
 	for i, token := range tokens {
-		if len(positions) == 0 || s.lookup.addWork(positionCost*len(positions)) != nil {
+		if len(positions) == 0 || s.lookup.AddWork(positionCost*len(positions)) != nil {
 			return nil, 0
 		}
 		if i != known {
-			positions, offset = s.reader.selectPresent(source, &postings[token.term].PositionList, positions,
-				token.offset-offset), token.offset
+			positions, offset = s.reader.selectPresent(source, &postings[token.Term].PositionList, positions,
+				token.Offset-offset), token.Offset
 		}
 	}
 	return positions, offset
@@ -52,12 +53,12 @@ func (s *matcher) selectPhrasePositions(sourceIndex uint32, tokens []sequenceTok
 // selectByPairs removes most of the increasing positions, which are those of a token at offset, at which the phrase filter
 // of source lacks a pair of adjacent tokens.
 func (r *positionReader) selectByPairs(
-	source *segment.Segment, postings []segment.Postings, tokens []sequenceToken, offset uint32, positions []uint32,
+	source *segment.Segment, postings []segment.Postings, tokens []queryplan.Token, offset uint32, positions []uint32,
 ) []uint32 {
 	var keys [segment.MaxPairOffset + 2]segment.PairKey
 	for _, token := range tokens {
-		if int(token.offset) < len(keys) {
-			keys[token.offset] = cmp.Or(keys[token.offset], postings[token.term].PairKey)
+		if int(token.Offset) < len(keys) {
+			keys[token.Offset] = cmp.Or(keys[token.Offset], postings[token.Term].PairKey)
 		}
 	}
 	for i, key := range keys[1:] {
@@ -69,15 +70,15 @@ func (r *positionReader) selectByPairs(
 }
 
 // selectByPhrase removes most documents without phrase from band. Their segments must have its terms.
-func (s *matcher) selectByPhrase(band []pendingDocument, phrase *sequence) []pendingDocument {
-	if len(phrase.tokens) < 2 {
+func (s *matcher) selectByPhrase(band []pendingDocument, phrase *queryplan.Sequence) []pendingDocument {
+	if len(phrase.Tokens) < 2 {
 		return band
 	}
 	r, kept := &s.reader, band[:0]
 	for len(band) > 0 {
 		sourceIndex := band[0].sourceIndex
 		source, tokens := s.lookup.view.sources[sourceIndex], s.orderPhrase(phrase, sourceIndex)
-		list := &s.lookup.getPostings(int(sourceIndex))[tokens[0].term].PositionList
+		list := &s.lookup.getPostings(int(sourceIndex))[tokens[0].Term].PositionList
 		for i := 0; i < min(len(band), maxBatchSize) && band[i].sourceIndex == sourceIndex && (i == 0 || band[i].document > band[i-1].document); i++ {
 			r.requests = append(r.requests, positionRequest{segment: source, list: list, document: band[i].document})
 		}
@@ -85,7 +86,7 @@ func (s *matcher) selectByPhrase(band []pendingDocument, phrase *sequence) []pen
 		for r.positions = r.positions[:0]; count < len(requests) && len(r.positions) < maxDecodedCount; count++ {
 			r.positions = list.AppendRange(r.positions, requests[count].start, requests[count].end)
 		}
-		positions, _ := s.selectPhrasePositions(sourceIndex, tokens, tokens[0].term, r.positions)
+		positions, _ := s.selectPhrasePositions(sourceIndex, tokens, tokens[0].Term, r.positions)
 		for i := 0; i < count && len(positions) > 0; i++ {
 			if findPosition(positions, requests[i].start) < requests[i].end {
 				kept = append(kept, band[i])

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
@@ -96,7 +97,7 @@ func (l *termList) getScanCost(source *segment.Segment) float64 {
 type segmentPlan struct {
 	source      *snapshot
 	sourceIndex uint32
-	postings    []segment.Postings // parallel to Query.terms
+	postings    []segment.Postings // parallel to Plan.Terms
 	// lists holds the scored terms that the segment has: the required ones first, and then by frequency.
 	lists      []*termList
 	listed     []uint64 // if any, the addresses outside which no document is accepted
@@ -108,7 +109,7 @@ type segmentPlan struct {
 	isMaskNarrowed bool // see narrowMask
 }
 
-func (p *segmentPlan) isConjunctive() bool { return len(p.lists) > 0 && p.lists[0].term.isRequired }
+func (p *segmentPlan) isConjunctive() bool { return len(p.lists) > 0 && p.lists[0].term.IsRequired }
 
 // prefetchLists starts loading what the next step in the segment probably reads first.
 func (p *segmentPlan) prefetchLists(minScore float64) {
@@ -146,7 +147,7 @@ func sumBounds(lists []*termList) (sum float64) {
 // planner knows, for each segment of a pass, the postings and bounds of the terms and which documents may be accepted.
 type planner struct {
 	lookup      *Lookup
-	query       *Query
+	query       *queryplan.Plan
 	table       termTable
 	allPostings []segment.Postings // the buffer of Lookup.postings
 	reader      positionReader
@@ -160,7 +161,7 @@ type planner struct {
 	saturations segment.FieldSaturations
 	// prefixBound bounds what prefixes add to the bound of a pending document.
 	prefixBound float64
-	// usesMatchSet means that ranking applies prefixes, nested clauses or Query.minWordCount to each band, which must be in one segment.
+	// usesMatchSet means that ranking applies prefixes, nested clauses or Plan.MinWordCount to each band, which must be in one segment.
 	usesMatchSet bool
 
 	plans        []segmentPlan
@@ -172,14 +173,14 @@ type planner struct {
 
 // readPostings sets the postings of the view's segments from first to end, except in those that lack a required term.
 func (s *planner) readPostings(first, end int) {
-	l, terms, t := s.lookup, s.query.terms, &s.table
+	l, terms, t := s.lookup, s.query.Terms, &s.table
 	segments := l.view.segments[first:end]
 	t.findTerms(l.view.indexID, segments, terms)
 	t.cacheTerms(l.view.indexID, segments, terms)
 	for i := range segments {
 		canMatch := true
 		for index := range terms {
-			canMatch = canMatch && (!terms[index].isRequired || t.entries[index*len(segments)+i].location != segment.NoTerm)
+			canMatch = canMatch && (!terms[index].IsRequired || t.entries[index*len(segments)+i].location != segment.NoTerm)
 		}
 		for index := range terms {
 			if entry := &t.entries[index*len(segments)+i]; !canMatch {
@@ -201,11 +202,11 @@ func (s *planner) readPostings(first, end int) {
 }
 
 // estimatePostingCount returns the number of postings that drive a search of the segment which nothing prunes.
-func (p *segmentPlan) estimatePostingCount(q *Query) (count int) {
+func (p *segmentPlan) estimatePostingCount(q *queryplan.Plan) (count int) {
 	if p.isConjunctive() {
 		return p.lists[0].DocumentCount
 	}
-	if q.matchesUnscored || q.scoredPrefixCount > 0 {
+	if q.MatchesUnscored || q.ScoredPrefixCount > 0 {
 		count = len(p.source.ordinals)
 	}
 	for _, list := range p.lists {
@@ -219,7 +220,7 @@ func (s *planner) planSegments(first, end int) {
 	l, q, postingCount := s.lookup, s.query, 0
 	s.readPostings(first, end)
 	s.segmentWork = resetSlice(s.segmentWork, end-first)
-	s.termLists = extendSlice(s.termLists[:0], (end-first)*q.scoredCount)
+	s.termLists = extendSlice(s.termLists[:0], (end-first)*q.ScoredCount)
 	s.listPointers = slices.Grow(s.listPointers[:0], len(s.termLists))
 	for i := first; i < end; i++ {
 		if plan := (segmentPlan{source: &l.view.segments[i], sourceIndex: uint32(i), postings: l.getPostings(i)}); s.planLists(&plan) {
@@ -236,17 +237,17 @@ func (s *planner) planSegments(first, end int) {
 
 // getTermList returns the list of a scored term in one of the segments of the pass.
 func (s *planner) getTermList(sourceIndex uint32, term int) *termList {
-	return &s.termLists[(int(sourceIndex)-s.lookup.firstSource)*s.query.scoredCount+term]
+	return &s.termLists[(int(sourceIndex)-s.lookup.firstSource)*s.query.ScoredCount+term]
 }
 
 // planLists sets plan.lists, and reports whether the segment can hold a match.
 func (s *planner) planLists(plan *segmentPlan) bool {
 	q, start := s.query, len(s.listPointers)
 	titleStep, chunkStep := plan.source.segment.GetImpactSteps(&s.saturations)
-	for i := range q.scoredCount {
+	for i := range q.ScoredCount {
 		term, list := &s.terms[i], s.getTermList(plan.sourceIndex, i)
 		if plan.postings[i].GetCount() == 0 {
-			if term.isRequired {
+			if term.IsRequired {
 				return false
 			}
 			continue
@@ -260,13 +261,13 @@ func (s *planner) planLists(plan *segmentPlan) bool {
 	plan.lists = s.listPointers[start:]
 	plan.maxScore = sumBounds(plan.lists)
 	getOrder := func(list *termList) int {
-		if list.term.isRequired {
+		if list.term.IsRequired {
 			return list.GetCount() - math.MaxUint32
 		}
 		return list.GetCount()
 	}
 	slices.SortFunc(plan.lists, func(left, right *termList) int { return cmp.Compare(getOrder(left), getOrder(right)) })
-	return len(plan.lists) > 0 || q.scoredPrefixCount > 0 || q.matchesUnscored
+	return len(plan.lists) > 0 || q.ScoredPrefixCount > 0 || q.MatchesUnscored
 }
 
 // visitSegments calls visit with each plan as s.segmentPlan.
@@ -275,11 +276,11 @@ func (s *planner) visitSegments(visit func() error) error {
 		if s.segmentPlan = &s.plans[i]; i+2 < len(s.plans) {
 			s.plans[i+2].prefetchLists(s.getMinTermScore())
 		}
-		startWork := s.lookup.getTotalWork()
+		startWork := s.lookup.GetTotalWork()
 		if err := visit(); err != nil {
 			return err
 		}
-		s.addSegmentWork(s.plans[i].sourceIndex, s.lookup.getTotalWork()-startWork)
+		s.addSegmentWork(s.plans[i].sourceIndex, s.lookup.GetTotalWork()-startWork)
 	}
 	return nil
 }
@@ -291,7 +292,7 @@ func (s *planner) sortPlans() {
 
 // rankDocuments offers every competitive match to the collector.
 func (s *searcher) rankDocuments() error {
-	s.prefixBound, s.evaluator.expectsTerm = float64(s.query.scoredPrefixCount)*s.prefixes.getMaxScore(), true
+	s.prefixBound, s.evaluator.expectsTerm = float64(s.query.ScoredPrefixCount)*s.prefixes.getMaxScore(), true
 	s.sortPlans()
 	if s.usesMatchSet {
 		return cmp.Or(s.visitSegments(s.searchTerms), s.searchPrefixesAlone(), s.visitSegments(s.searchUnscored))

@@ -3,6 +3,7 @@ package search
 import (
 	"math"
 
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
@@ -10,7 +11,7 @@ import (
 // Bounding them for each document, by levels and champions, costs a small part of scoring them.
 
 // hasManyPrefixes reports whether a search bounds the prefixes for each document.
-func (q *Query) hasManyPrefixes() bool { return q.scoredPrefixCount > maxSteppedTermCount }
+func hasManyPrefixes(q *queryplan.Plan) bool { return q.ScoredPrefixCount > maxSteppedTermCount }
 
 // prefixBounds has, for each document of a segment, a bound of what all prefixes add to its score, and of what one adds.
 type prefixBounds struct{ sums, best []float32 }
@@ -20,18 +21,18 @@ func (s *prefixScorer) boundPrefixes() error {
 	b, documentCount := &s.bounds, len(s.source.ordinals)
 	list, _ := s.newCompletionList()
 	b.sums, b.best = resetSlice(b.sums, documentCount), resetSlice(b.best, documentCount+segment.LevelGroupSize)
-	for _, prefix := range s.query.prefixes[:s.query.scoredPrefixCount] {
+	for _, prefix := range s.query.Prefixes[:s.query.ScoredPrefixCount] {
 		if err := s.reader.visitCompletions(s.source.segment, prefix, 0, list.Postings, func() error { return s.boundCompletion(&list) }); err != nil {
 			return err
 		}
 		for document, bound := range b.best[:documentCount] {
 			b.sums[document] += bound
 		}
-		if clear(b.best); s.lookup.addWork(documentCount/8) != nil {
+		if clear(b.best); s.lookup.AddWork(documentCount/8) != nil {
 			break
 		}
 	}
-	return s.lookup.checkpointError
+	return s.lookup.CheckpointError
 }
 
 // boundCompletion raises s.bounds.best to the bounds of one completion.
@@ -44,7 +45,7 @@ func (s *prefixScorer) boundCompletion(list *termList) error {
 			raiseBound(&best[2*i], bounds[pair%segment.LevelCount])
 			raiseBound(&best[2*i+1], bounds[pair/segment.LevelCount])
 		}
-		return s.lookup.addWork(len(list.Levels))
+		return s.lookup.AddWork(len(list.Levels))
 	}
 	for i := range list.Champions.GetCount() {
 		document, impacts := list.Champions.Get(i)
@@ -55,7 +56,7 @@ func (s *prefixScorer) boundCompletion(list *termList) error {
 		for i, bound := 0, float32(list.getRestBound()); i < len(r.documents); i++ {
 			raiseBound(&best[r.documents[i]], bound)
 		}
-		return s.lookup.addWork(len(positions))
+		return s.lookup.AddWork(len(positions))
 	})
 }
 
@@ -66,7 +67,7 @@ func raiseBound(bound *float32, other float32) {
 
 // getPrefixSlack returns the part of s.prefixBound that the prefixes cannot add to the score of a pending document of s.source.
 func (s *prefixScorer) getPrefixSlack(document uint32) float64 {
-	if !s.query.hasManyPrefixes() {
+	if !hasManyPrefixes(s.query) {
 		return 0
 	}
 	return s.prefixBound - float64(s.bounds.sums[document])

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 )
 
 // Guesses fall from the best possible score: first by firstGuessStep of it, and then by twice as much each time, up to
@@ -20,7 +22,7 @@ func (s *searcher) searchTerms() error {
 	// Only the first step that proposes a document has a valid bound for it.
 	slices.SortStableFunc(s.ranker.pending, func(left, right pendingDocument) int { return cmp.Compare(left.document, right.document) })
 	s.ranker.pending = slices.CompactFunc(s.ranker.pending, func(left, right pendingDocument) bool { return left.document == right.document })
-	if s.query.hasManyPrefixes() && len(s.ranker.pending) > 0 {
+	if hasManyPrefixes(s.query) && len(s.ranker.pending) > 0 {
 		if err := s.prefixes.boundPrefixes(); err != nil {
 			return err
 		}
@@ -35,18 +37,18 @@ func (s *searcher) searchTerms() error {
 // ever lower last scores of the page, since the higher a guess is, the fewer postings a search above it reads.
 func (s *searcher) searchPrefixesAlone() error {
 	q, p, bestScore := s.query, &s.prefixes, s.prefixBound
-	hasRequiredTerm := slices.ContainsFunc(q.terms, func(term queryTerm) bool { return term.isRequired })
-	if q.scoredPrefixCount == 0 || hasRequiredTerm || bestScore < s.collector.threshold {
+	hasRequiredTerm := slices.ContainsFunc(q.Terms, func(term queryplan.Term) bool { return term.IsRequired })
+	if q.ScoredPrefixCount == 0 || hasRequiredTerm || bestScore < s.collector.threshold {
 		return nil
 	}
-	if s.evaluator.expectsTerm = false; q.hasManyPrefixes() {
+	if s.evaluator.expectsTerm = false; hasManyPrefixes(q) {
 		return s.visitSegments(s.searchManyPrefixes)
 	}
 	for i := range s.plans {
 		s.plans[i].maxScore = bestScore
 	}
 	guess := 0.0
-	if len(q.prefixes) == 1 {
+	if len(q.Prefixes) == 1 {
 		bestScore = s.prefixes.boundLonePrefix()
 		guess = (1 - firstGuessStep) * bestScore
 	}
@@ -79,7 +81,7 @@ func (s *searcher) searchScoreRange(minScore, maxScore float64) error {
 	if err := s.prefixes.scorePrefixes(minScore); err != nil {
 		return err
 	}
-	for document := range sums.documents.listDocuments {
+	for document := range sums.documents.ListBits {
 		if score := sums.scores[document].score; score >= minScore && score < maxScore {
 			s.ranker.pending = append(s.ranker.pending, pendingDocument{s.sourceIndex, document, score})
 		}

@@ -25,9 +25,9 @@ type prober struct {
 // probeDocuments returns the documents of s.bounded that remain competitive. Their bounds include that of each
 // of lists but the known one, and it replaces these by the document's own, the cheapest first.
 func (s *prober) probeDocuments(lists []*termList, known *termList) []pendingDocument {
-	s.lookup.work += positionsPerSeek * len(s.bounded) * len(lists)
+	s.lookup.Work += positionsPerSeek * len(s.bounded) * len(lists)
 	documents, minScore := s.selectPlausible(s.bounded), s.getMinTermScore()
-	for _, index := range s.query.excludedTerms {
+	for _, index := range s.query.ExcludedTerms {
 		if levels := s.postings[index].Levels; levels != nil {
 			documents = slices.DeleteFunc(documents, func(next pendingDocument) bool {
 				return levels.Get(next.document) != segment.AbsentLevel
@@ -70,7 +70,7 @@ func selectCompetitive(documents []pendingDocument, minScore float64) []pendingD
 // getProbeBounds is getLevelBounds with the levels ruled out that no further step need consider.
 func (l *termList) getProbeBounds() [segment.LevelCount]float32 {
 	bounds := *l.getLevelBounds()
-	if l.term.isRequired {
+	if l.term.IsRequired {
 		bounds[segment.AbsentLevel] = float32(ruledOut)
 	}
 	for level := segment.RestLevel + 1; level < len(bounds) && l.readChampions; level++ {
@@ -127,7 +127,7 @@ func (l *termList) probeChunks(source *segment.Segment, documents []pendingDocum
 // probePositions lowers the bounds of the documents that lack a sparse term. It must follow probeChampions.
 func (s *prober) probePositions(list *termList, documents []pendingDocument) {
 	absentDelta, r := -list.getRestBound(), &s.reader
-	if list.term.isRequired {
+	if list.term.IsRequired {
 		absentDelta = ruledOut
 	}
 	if s.source.segment.IsExtended() {
@@ -169,10 +169,10 @@ func (s *prober) collectChampions(list *termList, first int, otherBound, minScor
 	marked := documentSet(s.marked[:min(len(s.marked), (list.Champions.GetCount()-first+63)/64)])
 	count := list.Champions.MarkCompetitive(marked, first, list.titleStep, list.chunkStep, minScore-otherBound)
 	s.bounded = s.bounded[:0]
-	if mask := s.getMask(marked.countDocuments()); mask != nil {
+	if mask := s.getMask(marked.CountBits()); mask != nil {
 		list.Champions.RetainDocuments(marked, first, mask)
 	}
-	for index := range marked.listDocuments {
+	for index := range marked.ListBits {
 		document, impacts := list.Champions.Get(first + int(index))
 		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, document, otherBound + list.computeBound(impacts)})
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
@@ -53,7 +54,7 @@ func TestTyposKeepTheHitsOfTheTypedAndTheCorrectedQuery(t *testing.T) {
 			exact.CorrectsTypos = false
 			c.requireHitsInclude(request, exact)
 			_, query := c.runSearch(request)
-			if exact.Query = FormatCorrectedQuery(request, query.GetExpansion()); exact.Query != "" {
+			if exact.Query = parser.FormatCorrectedQuery(request, query.GetExpansion()); exact.Query != "" {
 				c.requireHitsInclude(request, exact)
 				correctedCount++
 			}
@@ -69,7 +70,7 @@ func TestTheExpansionAloneGivesTheSameQuery(t *testing.T) {
 			request := newRequest(c.insertCondition(c.generateQuery(1), selectOne(c.random, "", "status:open")), c.random.IntN(3) == 0, true)
 			_, query := c.runSearch(request)
 			request.Statistics = &pb.Statistics{Expansion: query.GetExpansion()}
-			require.Equal(c.t, query.terms, ParseRequest(c.scheme, request, Environment{}).terms, "%v", request)
+			require.Equal(c.t, query.Terms, parser.ParseRequest(c.scheme, request, parser.Environment{}).Terms, "%v", request)
 		}
 	})
 }
@@ -118,11 +119,11 @@ func TestScoreWithoutBoostsIsTheSumOfItsExplanation(t *testing.T) {
 		for range 100 {
 			request := newRequest(c.generateQuery(0), true, true)
 			hits, query := c.runSearch(request)
-			statistics, err := c.view.NewLookup(query).CollectStatistics()
+			statistics, err := c.view.NewLookup(query.Plan).CollectStatistics()
 			require.NoError(c.t, err)
 			for _, hit := range hits[:min(len(hits), 1)] {
 				text := c.documents[hit.Ordinal]
-				explanation, err := query.Explain(c.t.Context(), segment.Document{Title: []byte(text.Title), Body: []byte(text.Body)}, 0, statistics)
+				explanation, err := Explain(c.t.Context(), query.Plan, segment.Document{Title: []byte(text.Title), Body: []byte(text.Body)}, 0, statistics)
 				require.NoError(c.t, err)
 				require.InDelta(c.t, hit.Score, explanation.Title.Score+explanation.Chunk.Score, 1e-12, "%v", request)
 			}
@@ -150,7 +151,7 @@ func TestExactMatchesOfOneWordRankFirst(t *testing.T) {
 func TestExactMatchesRankFirstUnderAnyTitleBoost(t *testing.T) {
 	visitTicketCorpora(t, 1, func(c *ticketCorpus) {
 		for _, c.scheme.Scorer.TitleBoost = range []float64{0, 1e-60, 0.001, 0.1, 1000} {
-			if c.view = buildIndex(c.scheme, c.documents...).GetView(); c.scheme.Scorer.TitleBoost >= minFieldRatio {
+			if c.view = buildIndex(c.scheme, c.documents...).GetView(); c.scheme.Scorer.TitleBoost >= parser.MinFieldRatio {
 				c.requireExactMatchesFirst()
 			}
 			index := reference.NewIndex(c.scheme, c.documents)
@@ -167,7 +168,7 @@ func TestExactMatchesRankFirstUnderAnyTitleBoost(t *testing.T) {
 func TestTitleBoostLetsNoOtherWordOutweighARequiredExactWord(t *testing.T) {
 	scheme := mustParseScheme(t, `{"analyzer":{"tokenizer":"simple"},"scorer":{"type":"bm25","title_boost":1000}}`)
 	view := buildIndex(scheme, reference.Document{ID: "exact", Body: "form vpn"}, reference.Document{ID: "corrected", Title: "vpn", Body: "from"}).GetView()
-	hits := searchView(t, view, parseCorrected(t, view, scheme, newRequest("form vpn", false, true), Environment{}), Options{Limit: 2})
+	hits := searchView(t, view, parseCorrected(t, view, scheme, newRequest("form vpn", false, true), parser.Environment{}), Options{Limit: 2})
 	require.Len(t, hits, 2)
 	require.Equal(t, "exact", hits[0].ID)
 }
@@ -184,9 +185,9 @@ func TestConditionChangesNoHitOrScoreOfTheWords(t *testing.T) {
 				other.Query = strings.Join(words, " ")
 			}
 			c.requireEqualScores(request, other)
-			expected, err := ParseRequest(c.scheme, newRequest(condition, false, false), c.environment).ParseFilter(nil, time.Time{})
+			expected, err := parser.ParseRequest(c.scheme, newRequest(condition, false, false), c.environment).ParseFilter(nil, time.Time{})
 			require.NoError(c.t, err)
-			actual, err := ParseRequest(c.scheme, other, c.environment).ParseFilter(nil, time.Time{})
+			actual, err := parser.ParseRequest(c.scheme, other, c.environment).ParseFilter(nil, time.Time{})
 			require.NoError(c.t, err)
 			require.Equal(c.t, expected, actual, "%v", other)
 		}
@@ -197,8 +198,8 @@ func TestLaterPageFindsATypedWordThatNoDocumentHadAtTheFirst(t *testing.T) {
 	scheme, documents := getPreset(t, "english"), []reference.Document{{ID: "corrected", Body: "upgrade support team"}, {ID: "typed", Body: "upgarde supportteam"}}
 	for _, text := range []string{"upgarde", "upgard*", "supportteam"} {
 		request := newRequest(text, false, true)
-		query := parseCorrected(t, buildIndex(scheme, documents[0]).GetView(), scheme, request, Environment{})
-		require.NotEmpty(t, FormatCorrectedQuery(request, query.GetExpansion()), text)
+		query := parseCorrected(t, buildIndex(scheme, documents[0]).GetView(), scheme, request, parser.Environment{})
+		require.NotEmpty(t, parser.FormatCorrectedQuery(request, query.GetExpansion()), text)
 		require.Len(t, searchView(t, buildIndex(scheme, documents...).GetView(), query, Options{Limit: 2}), 2, text)
 	}
 }

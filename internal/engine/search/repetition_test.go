@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/engine/highlight"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -24,8 +26,8 @@ func limitCheckpoints(maxCount int) func() error {
 	}
 }
 
-func searchWithCheckpoint(t *testing.T, view *View, query *Query, limit int, checkpoint func() error) ([]Hit, error) {
-	lookup := view.NewLookup(query)
+func searchWithCheckpoint(t *testing.T, view *View, query *parser.Query, limit int, checkpoint func() error) ([]Hit, error) {
+	lookup := view.NewLookup(query.Plan)
 	statistics, err := lookup.CollectStatistics()
 	require.NoError(t, err)
 	lookup.Checkpoint = checkpoint
@@ -37,14 +39,14 @@ func TestRepetitiveDocumentIsRanked(t *testing.T) {
 	for i := range 25 {
 		documents = append(documents, reference.Document{ID: fmt.Sprint(i), Body: "count," + strings.Repeat("0,", 100+i)})
 	}
-	view, query := buildIndex(scheme, documents...).GetView(), ParseQuery(scheme, "0 OR null", false)
+	view, query := buildIndex(scheme, documents...).GetView(), parser.ParseQuery(scheme, "0 OR null", false)
 	require.Equal(t, "large", searchView(t, view, query, Options{Limit: 10})[0].ID)
 }
 
 func TestDeepOverlapPassesCheckpointsWithinADocument(t *testing.T) {
 	scheme := mustParseScheme(t, `{"analyzer":{"tokenizer":"simple"},"chunker":{"type":"window","size":192,"overlap":186}}`)
 	view := buildIndex(scheme, reference.Document{ID: "d", Body: strings.Repeat("0,", 20*incrementBatchSize)}).GetView()
-	_, err := searchWithCheckpoint(t, view, ParseQuery(scheme, "0 OR null", false), 1, limitCheckpoints(15))
+	_, err := searchWithCheckpoint(t, view, parser.ParseQuery(scheme, "0 OR null", false), 1, limitCheckpoints(15))
 	require.ErrorIs(t, err, errTooManyCheckpoints)
 }
 
@@ -59,7 +61,7 @@ func TestWordWithPrefixTakesLinearWork(t *testing.T) {
 	scheme := getPreset(t, "simple")
 	view := buildIndex(scheme, append(documents, reference.Document{ID: "export", Body: export.String()})...).GetView()
 	for query, expectedCount := range map[string]int{"INC-1*": ticketCount + 1, "closed-1*": 0, "closed -INC-1*": 0} {
-		hits, err := searchWithCheckpoint(t, view, ParseQuery(scheme, query, false), 1000, limitCheckpoints(200))
+		hits, err := searchWithCheckpoint(t, view, parser.ParseQuery(scheme, query, false), 1000, limitCheckpoints(200))
 		require.NoError(t, err, query)
 		require.Len(t, hits, expectedCount, query)
 	}
@@ -67,18 +69,18 @@ func TestWordWithPrefixTakesLinearWork(t *testing.T) {
 
 func TestHighlightingARepetitivePhraseIsBoundedAndInterruptible(t *testing.T) {
 	const phraseLength = 4000
-	query := ParseQuery(getPreset(t, "simple"), `"`+strings.Repeat("0 ", phraseLength)+`"`, false)
+	query := parser.ParseQuery(getPreset(t, "simple"), `"`+strings.Repeat("0 ", phraseLength)+`"`, false)
 	text := []byte(strings.Repeat("0,", phraseLength-1) + "1," + strings.Repeat("0,", 2*phraseLength))
-	highlights, err := query.HighlightTitle(text, document.Undeclared, TextBudget{Checkpoint: limitCheckpoints(100)})
+	highlights, err := highlight.NewHighlighter(query.Plan).HighlightTitle(text, document.Undeclared, highlight.Budget{Checkpoint: limitCheckpoints(100)})
 	require.NoError(t, err)
 	require.Len(t, highlights, 2*phraseLength)
-	_, err = query.HighlightTitle(text, document.Undeclared, TextBudget{Checkpoint: limitCheckpoints(0)})
+	_, err = highlight.NewHighlighter(query.Plan).HighlightTitle(text, document.Undeclared, highlight.Budget{Checkpoint: limitCheckpoints(0)})
 	require.ErrorIs(t, err, errTooManyCheckpoints)
 
-	hit, readBody := Hit{ChunkStart: 2 * phraseLength, ChunkEnd: 2*phraseLength + 1}, func(int, int) ([]byte, int, error) { return text, 0, nil }
-	snippet, highlights, err := query.BuildSnippet(hit, readBody, TextBudget{Checkpoint: limitCheckpoints(100)})
+	hit, readBody := highlight.MatchedBody{ChunkStart: 2 * phraseLength, ChunkEnd: 2*phraseLength + 1}, func(int, int) ([]byte, int, error) { return text, 0, nil }
+	snippet, highlights, err := highlight.NewHighlighter(query.Plan).BuildSnippet(hit, readBody, highlight.Budget{Checkpoint: limitCheckpoints(100)})
 	require.NoError(t, err)
 	require.Equal(t, strings.Index(snippet, "1,")+2, highlights[0][0])
-	_, _, err = query.BuildSnippet(hit, readBody, TextBudget{Checkpoint: limitCheckpoints(0)})
+	_, _, err = highlight.NewHighlighter(query.Plan).BuildSnippet(hit, readBody, highlight.Budget{Checkpoint: limitCheckpoints(0)})
 	require.ErrorIs(t, err, errTooManyCheckpoints)
 }

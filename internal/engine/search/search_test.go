@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
@@ -104,7 +105,7 @@ func TestQuerySyntax(t *testing.T) {
 		{"vpn not android", false, "a"},
 	} {
 		var ids []string
-		for _, hit := range searchView(t, view, ParseQuery(scheme, test.query, test.matchAny), Options{Limit: 10}) {
+		for _, hit := range searchView(t, view, parser.ParseQuery(scheme, test.query, test.matchAny), Options{Limit: 10}) {
 			ids = append(ids, hit.ID)
 		}
 		if slices.Sort(ids); strings.Join(ids, "") != test.expectedIDs {
@@ -118,9 +119,9 @@ func TestNestingHasALimit(t *testing.T) {
 		return strings.Repeat("absent OR (vpn ", depth) + "laptop" + strings.Repeat(")", depth)
 	}
 	scheme := mustParseScheme(t, stopWordScheme)
-	require.NoError(t, ValidateQuery(nestQuery(32)+strings.Repeat(" (a) :(", 100)))
-	require.Len(t, searchView(t, buildIndex(scheme, exampleDocuments...).GetView(), ParseQuery(scheme, nestQuery(32), false), Options{Limit: 9}), 1)
-	require.ErrorContains(t, ValidateQuery(nestQuery(33)), "more than 32 deep")
+	require.NoError(t, parser.ValidateQuery(nestQuery(32)+strings.Repeat(" (a) :(", 100)))
+	require.Len(t, searchView(t, buildIndex(scheme, exampleDocuments...).GetView(), parser.ParseQuery(scheme, nestQuery(32), false), Options{Limit: 9}), 1)
+	require.ErrorContains(t, parser.ValidateQuery(nestQuery(33)), "more than 32 deep")
 }
 
 func FuzzQuery(f *testing.F) {
@@ -132,10 +133,10 @@ func FuzzQuery(f *testing.F) {
 	scheme := mustParseScheme(f, stopWordScheme)
 	view, referenceIndex := buildIndex(scheme, exampleDocuments...).GetView(), reference.NewIndex(scheme, exampleDocuments)
 	f.Fuzz(func(t *testing.T, text string, matchAny bool) {
-		if ValidateQuery(text) != nil {
+		if parser.ValidateQuery(text) != nil {
 			t.Skip()
 		}
-		query := ParseQuery(scheme, text, matchAny)
+		query := parser.ParseQuery(scheme, text, matchAny)
 		hits := searchView(t, view, query, Options{Limit: 3})
 		require.NoError(t, reference.CompareHits(referenceIndex.Search(text, matchAny), convertHits(hits), 3))
 		for _, hit := range hits {
@@ -148,11 +149,11 @@ func TestScoresAreFiniteForAnyStatistics(t *testing.T) {
 	values := []uint64{0, 1, math.MaxUint64}
 	for _, schemeText := range []string{stopWordScheme, analysis.InitialSchemeJSON} {
 		scheme := mustParseScheme(t, schemeText)
-		view, query := buildIndex(scheme, exampleDocuments...).GetView(), ParseQuery(scheme, "vpn", false)
+		view, query := buildIndex(scheme, exampleDocuments...).GetView(), parser.ParseQuery(scheme, "vpn", false)
 		for combination := range 27 {
 			unitCount, tokenCount, frequencies := values[combination%3], values[combination/3%3], []uint64{values[combination/9]}
 			statistics := Statistics{unitCount, tokenCount, unitCount, tokenCount, frequencies, frequencies}
-			hits, err := view.NewLookup(query).Search(t.Context(), Options{Statistics: statistics, Limit: 3})
+			hits, err := view.NewLookup(query.Plan).Search(t.Context(), Options{Statistics: statistics, Limit: 3})
 			require.NoError(t, err)
 			if len(hits) != 3 || slices.ContainsFunc(hits, func(hit Hit) bool { return !(hit.Score > 0) || math.IsInf(hit.Score, 0) }) {
 				t.Errorf("statistics=%+v: hits=%v, expected 3 finite positive scores", statistics, hits)
@@ -163,16 +164,16 @@ func TestScoresAreFiniteForAnyStatistics(t *testing.T) {
 
 func TestSearchErrors(t *testing.T) {
 	scheme := mustParseScheme(t, stopWordScheme)
-	index, query := buildIndex(scheme, exampleDocuments...), ParseQuery(scheme, "vpn", false)
-	if _, err := index.GetView().NewLookup(query).Search(t.Context(), Options{Limit: 1}); !errors.Is(err, ErrStatisticsMismatch) {
+	index, query := buildIndex(scheme, exampleDocuments...), parser.ParseQuery(scheme, "vpn", false)
+	if _, err := index.GetView().NewLookup(query.Plan).Search(t.Context(), Options{Limit: 1}); !errors.Is(err, ErrStatisticsMismatch) {
 		t.Errorf("error=%v, expected ErrStatisticsMismatch", err)
 	}
-	statistics, err := index.GetView().NewLookup(query).CollectStatistics()
+	statistics, err := index.GetView().NewLookup(query.Plan).CollectStatistics()
 	require.NoError(t, err)
 	options := Options{Statistics: statistics, Limit: 1}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := index.GetView().NewLookup(query).Search(ctx, options); !errors.Is(err, context.Canceled) {
+	if _, err := index.GetView().NewLookup(query.Plan).Search(ctx, options); !errors.Is(err, context.Canceled) {
 		t.Errorf("error=%v, expected context.Canceled", err)
 	}
 
@@ -183,8 +184,8 @@ func TestSearchErrors(t *testing.T) {
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte("damage"), int64(mapped.GetSize()-30))
 	require.NoError(t, errors.Join(err, file.Close()))
-	_, statisticsError := index.GetView().NewLookup(query).CollectStatistics()
-	_, searchError := index.GetView().NewLookup(query).Search(t.Context(), options)
+	_, statisticsError := index.GetView().NewLookup(query.Plan).CollectStatistics()
+	_, searchError := index.GetView().NewLookup(query.Plan).Search(t.Context(), options)
 	for _, err := range []error{statisticsError, searchError} {
 		if corruption, isCorruption := errors.AsType[*segment.CorruptionError](err); !isCorruption || corruption.Segment != mapped {
 			t.Errorf("error=%v, expected a *segment.CorruptionError of the mapped segment", err)
@@ -210,7 +211,7 @@ func TestTruncatedFileDoesNotCrashTheIndex(t *testing.T) {
 		t.Errorf("timestamp=%d, expected 0", timestamp)
 	}
 	NewIndex().Add(mapped, slices.Repeat([]Ordinal{NoOrdinal}, len(exampleDocuments)))
-	_, err := index.GetView().NewLookup(ParseQuery(scheme, "vpn", false)).CollectStatistics()
+	_, err := index.GetView().NewLookup(parser.ParseQuery(scheme, "vpn", false).Plan).CollectStatistics()
 	if corruption, isCorruption := errors.AsType[*segment.CorruptionError](err); !isCorruption || corruption.Segment != mapped {
 		t.Errorf("error=%v, expected a *segment.CorruptionError of the mapped segment", err)
 	}
@@ -234,7 +235,7 @@ func TestLargestDocumentAndQuery(t *testing.T) {
 			"final": "a b final words", `"b final words"`: "a b final words", `"a b a" -"a final"`: "a b a",
 			paragraph.String(): "", `"` + paragraph.String(): "",
 		} {
-			query := ParseQuery(scheme, text, true)
+			query := parser.ParseQuery(scheme, text, true)
 			hits := searchView(t, view, query, Options{Limit: 10})
 			if len(hits) != 1 || hits[0].ID != "large" || hits[0].ChunkEnd-hits[0].ChunkStart > 1000 {
 				t.Fatalf("query=%.20q: hits=%+v, expected the large document with a short range", text, hits)

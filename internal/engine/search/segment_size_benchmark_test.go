@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
 )
@@ -41,7 +42,7 @@ func BenchmarkSegmentSize(b *testing.B) {
 		b.Run(kind.name, func(b *testing.B) {
 			queries, elapsed := c.drawQueries(kind), map[int]time.Duration{}
 			for i := 0; b.Loop(); i++ {
-				query, deleted := ParseQuery(scheme, queries[i%len(queries)].text, kind.matchAny), Ordinal(random.IntN(len(c.documents)))
+				query, deleted := parser.ParseQuery(scheme, queries[i%len(queries)].text, kind.matchAny), Ordinal(random.IntN(len(c.documents)))
 				for textMiB, index := range indexes {
 					index.Remove(deleted)
 					for offset := 0; offset < len(evictionBuffer); offset += 64 {

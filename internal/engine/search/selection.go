@@ -18,7 +18,7 @@ type selection struct {
 
 // reset retains documents, which must not gain elements.
 func (c *selection) reset(documents documentSet) {
-	*c = selection{documents: documents, count: documents.countDocuments(), list: c.list[:0], granules: c.granules[:0]}
+	*c = selection{documents: documents, count: documents.CountBits(), list: c.list[:0], granules: c.granules[:0]}
 }
 
 // visitSelected visits the documents of s.selection that have a term, in increasing order.
@@ -26,14 +26,14 @@ func (s *matcher) visitSelected(postings *segment.Postings, visit func(document 
 	c, source := &s.selection, s.source.segment
 	if c.isSeekingCheaper(postings) {
 		if len(c.list) == 0 {
-			c.list = slices.AppendSeq(c.list, c.documents.listDocuments)
+			c.list = slices.AppendSeq(c.list, c.documents.ListBits)
 		}
 		s.reader.visitDocuments(source, &postings.PositionList, c.list, visit)
-		return s.lookup.addWork(c.count * positionsPerSeek)
+		return s.lookup.AddWork(c.count * positionsPerSeek)
 	}
 	return s.decodeSelected(postings, func(positions []uint32) {
-		s.reader.visitByDocument(source, positions, s.query.scoredPrefixCount > 0, func(document uint32, positions []uint32) {
-			if c.documents.getBit(document) != 0 {
+		s.reader.visitByDocument(source, positions, s.query.ScoredPrefixCount > 0, func(document uint32, positions []uint32) {
+			if c.documents.GetBit(document) != 0 {
 				visit(document, positions)
 			}
 		})
@@ -49,7 +49,7 @@ func (s *matcher) decodeSelected(postings *segment.Postings, visit func(position
 	c, source := &s.selection, s.source.segment
 	if c.decodedCount += postings.GetCount(); len(c.granules) == 0 && 4*c.count < min(source.GetDocumentCount(), c.decodedCount) {
 		c.granules.Reset(source)
-		for document := range c.documents.listDocuments {
+		for document := range c.documents.ListBits {
 			c.granules.AddDocument(source, document)
 		}
 	}
@@ -59,7 +59,7 @@ func (s *matcher) decodeSelected(postings *segment.Postings, visit func(position
 			positions = c.granules.SelectPositions(source, positions)
 		}
 		visit(positions)
-		return s.lookup.addWork(positionCount)
+		return s.lookup.AddWork(positionCount)
 	})
 }
 

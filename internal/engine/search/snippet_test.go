@@ -8,41 +8,64 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/highlight"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
 // testQuery is a Query with the arguments that it was parsed from.
 type testQuery struct {
-	*Query
+	*parser.Query
 	text     string
 	matchAny bool
 }
 
 func parseTestQuery(scheme *analysis.Scheme, text string, matchAny bool) testQuery {
-	return testQuery{ParseQuery(scheme, text, matchAny), text, matchAny}
+	return testQuery{parser.ParseQuery(scheme, text, matchAny), text, matchAny}
 }
 
-// findExpectedMatches returns what the reference highlights in a title or body, by increasing start.
-func (q testQuery) findExpectedMatches(field string, isTitle bool) (matches []textMatch) {
-	for _, token := range reference.FindMatchedTokens(q.scheme, q.buildReferenceRequest(), field, isTitle) {
-		matches = append(matches, textMatch{byteRange: byteRange{token.Start, min(token.End, alignToRune([]byte(field), token.Start+maxMatchBytes))}})
+// maxHighlightBytes limits the part of one token that is highlighted.
+const maxHighlightBytes = 256
+
+// findExpectedMatches returns the byte ranges that the reference highlights in a title or body, by increasing start.
+func (q testQuery) findExpectedMatches(field string, isTitle bool) (matches [][2]int) {
+	for _, token := range reference.FindMatchedTokens(q.Scheme, q.buildReferenceRequest(), field, isTitle) {
+		end := min(token.End, token.Start+maxHighlightBytes)
+		for end < token.End && !utf8.RuneStart(field[end]) {
+			end--
+		}
+		matches = append(matches, [2]int{token.Start, end})
 	}
-	slices.SortFunc(matches, func(left, right textMatch) int { return left.start - right.start })
+	slices.SortFunc(matches, func(left, right [2]int) int { return left[0] - right[0] })
 	return matches
+}
+
+// joinMatches returns the matches from start to end, relative to start. Overlapping ones are joined.
+func joinMatches(matches [][2]int, start, end int) (joined [][2]int) {
+	for _, match := range matches {
+		if last := len(joined) - 1; match[0] < start || match[1] > end {
+			continue
+		} else if last >= 0 && match[0]-start < joined[last][1] {
+			joined[last][1] = max(joined[last][1], match[1]-start)
+		} else {
+			joined = append(joined, [2]int{match[0] - start, match[1] - start})
+		}
+	}
+	return joined
 }
 
 func checkTitleHighlights(t testing.TB, query testQuery, title string) {
 	t.Helper()
-	expected := buildHighlights(query.findExpectedMatches(title, true), byteRange{0, len(title)})
-	if actual, err := query.HighlightTitle([]byte(title), document.Undeclared, TextBudget{}); err != nil || !slices.Equal(actual, expected) {
+	expected := joinMatches(query.findExpectedMatches(title, true), 0, len(title))
+	if actual, err := highlight.NewHighlighter(query.Plan).HighlightTitle([]byte(title), document.Undeclared, highlight.Budget{}); err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("query=%q, title=%q: highlights=%v, expected %v", query.text, title, actual, expected)
 	}
 }
 
 // mustBuildSnippet gives BuildSnippet no more of body than it requests.
-func mustBuildSnippet(t testing.TB, query *Query, hit Hit, body []byte) (string, [][2]int) {
+func mustBuildSnippet(t testing.TB, query *parser.Query, hit Hit, body []byte) (string, [][2]int) {
 	readBody := func(start, end int) ([]byte, int, error) { return body[start:min(end, len(body))], start, nil }
-	snippet, highlights, err := query.BuildSnippet(hit, readBody, TextBudget{})
+	snippet, highlights, err := highlight.NewHighlighter(query.Plan).BuildSnippet(highlight.MatchedBody{ChunkStart: hit.ChunkStart, ChunkEnd: hit.ChunkEnd}, readBody, highlight.Budget{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,7 +82,7 @@ func checkSnippet(t testing.TB, query testQuery, hit Hit, body string) {
 
 func checkHighlights(t testing.TB, query testQuery, hit Hit, body, snippet string, highlights [][2]int) {
 	t.Helper()
-	if !strings.Contains(body, snippet) || !utf8.ValidString(snippet) || len(snippet) > maxMatchBytes+utf8.UTFMax {
+	if !strings.Contains(body, snippet) || !utf8.ValidString(snippet) || len(snippet) > maxHighlightBytes+utf8.UTFMax {
 		t.Fatalf("snippet=%q, expected a short part of body=%q", snippet, body)
 	}
 	matches := query.findExpectedMatches(body, false)
@@ -68,7 +91,7 @@ func checkHighlights(t testing.TB, query testQuery, hit Hit, body, snippet strin
 	}
 	for start := range len(body) - len(snippet) + 1 {
 		if len(highlights) > 0 && strings.HasPrefix(body[start:], snippet) &&
-			slices.Equal(highlights, buildHighlights(matches, byteRange{start, start + len(snippet)})) {
+			slices.Equal(highlights, joinMatches(matches, start, start+len(snippet))) {
 			return
 		}
 	}
@@ -119,7 +142,7 @@ func TestSnippetShowsMatchInBestChunk(t *testing.T) {
 }
 
 func TestSnippetAcceptsAnyRange(t *testing.T) {
-	query, body := ParseQuery(mustParseScheme(t, analysis.BenchmarkSchemeJSON), "é", false), strings.Repeat("日本 é ", 40)
+	query, body := parser.ParseQuery(mustParseScheme(t, analysis.BenchmarkSchemeJSON), "é", false), strings.Repeat("日本 é ", 40)
 	for start := uint32(0); start < uint32(len(body))+10; start++ {
 		for _, end := range []uint32{0, start + 1, 1 << 31} {
 			if snippet, _ := mustBuildSnippet(t, query, Hit{ChunkStart: start, ChunkEnd: end}, []byte(body)); snippet == "" ||

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 )
 
 // Statistics are the inputs of a query's scores. Those of disjoint sets of documents add up, field
@@ -17,10 +19,10 @@ type Statistics struct {
 // ErrStatisticsMismatch means that Statistics do not have one element for each term of the query.
 var ErrStatisticsMismatch = errors.New("statistics belong to another query")
 
-func (q *Query) checkStatistics(statistics *Statistics) error {
-	if len(statistics.TitleFrequencies) != q.scoredCount || len(statistics.ChunkFrequencies) != q.scoredCount {
+func checkStatistics(q *queryplan.Plan, statistics *Statistics) error {
+	if len(statistics.TitleFrequencies) != q.ScoredCount || len(statistics.ChunkFrequencies) != q.ScoredCount {
 		return fmt.Errorf("%w: titleFrequencyCount=%d, chunkFrequencyCount=%d, termCount=%d",
-			ErrStatisticsMismatch, len(statistics.TitleFrequencies), len(statistics.ChunkFrequencies), q.scoredCount)
+			ErrStatisticsMismatch, len(statistics.TitleFrequencies), len(statistics.ChunkFrequencies), q.ScoredCount)
 	}
 	return nil
 }
@@ -29,22 +31,22 @@ func (q *Query) checkStatistics(statistics *Statistics) error {
 // causes a *segment.CorruptionError.
 func (l *Lookup) CollectStatistics() (Statistics, error) {
 	v, q := l.view, l.query
-	frequencies := make([]uint64, 2*q.scoredCount)
+	frequencies := make([]uint64, 2*q.ScoredCount)
 	statistics := Statistics{
 		DocumentCount: v.counts.Documents, TitleTokenCount: v.counts.TitleTokens,
 		ChunkCount: v.counts.Chunks, ChunkTokenCount: v.counts.ChunkTokens,
-		TitleFrequencies: frequencies[:q.scoredCount:q.scoredCount], ChunkFrequencies: frequencies[q.scoredCount:],
+		TitleFrequencies: frequencies[:q.ScoredCount:q.ScoredCount], ChunkFrequencies: frequencies[q.ScoredCount:],
 	}
 	counter := deadCounterPool.Get().(*deadCounter)
 	err := l.readSegments(func() error {
 		index := 0
-		for terms := range slices.Chunk(q.terms[:q.scoredCount], max(maxPairCount/(len(v.segments)+1), 1)) {
+		for terms := range slices.Chunk(q.Terms[:q.ScoredCount], max(maxPairCount/(len(v.segments)+1), 1)) {
 			counter.table.findTerms(v.indexID, v.segments, terms)
 			for i := range terms {
 				counts := counter.countLivePostings(v.segments, i)
 				statistics.TitleFrequencies[index], statistics.ChunkFrequencies[index] = counts.Titles, counts.Chunks
-				if index++; l.passCheckpoint() != nil {
-					return l.checkpointError
+				if index++; l.PassCheckpoint() != nil {
+					return l.CheckpointError
 				}
 			}
 			counter.table.cacheTerms(v.indexID, v.segments, terms)
@@ -56,4 +58,17 @@ func (l *Lookup) CollectStatistics() (Statistics, error) {
 		deadCounterPool.Put(counter)
 	}
 	return statistics, err
+}
+
+// CanMatch returns false only if no document matches q among those that statistics count.
+func CanMatch(q *queryplan.Plan, statistics Statistics) bool {
+	hasAnyTerm := q.MatchesUnscored || q.ScoredPrefixCount > 0
+	for i, term := range q.Terms[:q.ScoredCount] {
+		isPresent := statistics.TitleFrequencies[i]+statistics.ChunkFrequencies[i] > 0
+		if term.IsRequired && !isPresent {
+			return false
+		}
+		hasAnyTerm = hasAnyTerm || isPresent
+	}
+	return hasAnyTerm
 }

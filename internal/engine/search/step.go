@@ -53,7 +53,7 @@ func (s *stepper) searchListed() error {
 // isDrivenByPhrase reports whether the rarest required term is in a phrase whose occurrences rule out more than bounds do.
 func (s *stepper) isDrivenByPhrase() bool {
 	if s.lists[0].Levels == nil {
-		return s.query.findRequiredPhrase(s.lists[0].term.index) != nil
+		return findRequiredPhrase(s.query, s.lists[0].term.index) != nil
 	}
 	return s.hasRarePhrase() && s.getMinTermScore() < prunedShare*sumBounds(s.lists)
 }
@@ -87,7 +87,7 @@ func (s *stepper) isRarestSearchedAlone() bool {
 
 // estimateFinishCost returns the cost of the next step that reads more than champions.
 func (s *stepper) estimateFinishCost() (cost float64) {
-	if s.source.segment.IsExtended() && len(s.query.requiredPhrases) == 0 {
+	if s.source.segment.IsExtended() && len(s.query.RequiredPhrases) == 0 {
 		return min(s.estimateProbeCost(), s.estimateScanCost())
 	}
 	if s.isConjunctive() || s.isRarestSearchedAlone() {
@@ -127,14 +127,14 @@ func (s *stepper) selectChampions() (best *termList) {
 // with champions, if its words were independent.
 func (s *stepper) hasRarePhrase() bool {
 	const maxMatchesPerHit = 256
-	phrase := s.query.findRequiredPhrase(s.lists[0].term.index)
+	phrase := findRequiredPhrase(s.query, s.lists[0].term.index)
 	if phrase == nil {
 		return false
 	}
 	positionCount := float64(s.source.segment.GetPositionCount())
 	matchCount := float64(s.lookup.view.counts.ChunkTokens + s.lookup.view.counts.TitleTokens)
-	for _, token := range phrase.tokens {
-		matchCount *= float64(s.postings[token.term].GetCount()) / positionCount
+	for _, token := range phrase.Tokens {
+		matchCount *= float64(s.postings[token.Term].GetCount()) / positionCount
 	}
 	return matchCount < float64(maxMatchesPerHit*s.collector.limit)
 }
@@ -179,7 +179,7 @@ func (s *stepper) searchList(list *termList) error {
 // searchPositions is searchList by the term's positions.
 func (s *stepper) searchPositions(list *termList) error {
 	r, source, totalBound := &s.reader, s.source.segment, sumBounds(s.lists)
-	phrase := s.query.findRequiredPhrase(list.term.index)
+	phrase := findRequiredPhrase(s.query, list.term.index)
 	return s.visitReadable(&list.PositionList, func(positions []uint32) error {
 		if phrase != nil {
 			positions, _ = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)

@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/synonym"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/typo"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
@@ -33,7 +34,7 @@ type ticketCorpus struct {
 	scheme      *analysis.Scheme
 	documents   []reference.Document
 	view        *View
-	environment Environment
+	environment parser.Environment
 }
 
 // visitTicketCorpora runs a parallel subtest for each of four presets and each seed.
@@ -48,7 +49,7 @@ func visitTicketCorpora(t *testing.T, seedCount uint64, visit func(c *ticketCorp
 					c.documents = append(c.documents, reference.Document{ID: fmt.Sprint("d", i), Title: c.generateText(c.random.IntN(2)), Body: body})
 				}
 				c.view = buildIndex(c.scheme, c.documents...).GetView()
-				c.environment = Environment{Synonyms: mustEncodeSynonyms(t, ticketSynonyms), Attributes: attributeNames{"status"}}
+				c.environment = parser.Environment{Synonyms: mustEncodeSynonyms(t, ticketSynonyms), Attributes: attributeNames{"status"}}
 				visit(c)
 			})
 		}
@@ -98,16 +99,16 @@ func (c *ticketCorpus) insertCondition(text, condition string) string {
 }
 
 // runSearch returns all hits of request, and the corrected query.
-func (c *ticketCorpus) runSearch(request *pb.SearchRequest) ([]Hit, *Query) {
+func (c *ticketCorpus) runSearch(request *pb.SearchRequest) ([]Hit, *parser.Query) {
 	query := parseCorrected(c.t, c.view, c.scheme, request, c.environment)
 	return searchView(c.t, c.view, query, Options{Limit: len(c.documents)}), query
 }
 
 // parseCorrected returns the query of request with the corrections that all documents of view suggest.
-func parseCorrected(t *testing.T, view *View, scheme *analysis.Scheme, request *pb.SearchRequest, environment Environment) *Query {
-	query := ParseRequest(scheme, request, environment)
+func parseCorrected(t *testing.T, view *View, scheme *analysis.Scheme, request *pb.SearchRequest, environment parser.Environment) *parser.Query {
+	query := parser.ParseRequest(scheme, request, environment)
 	corrections, err := typo.FindCorrections(query.ListCorrectableWords(), func(words []*pb.Correction, editCount int) ([]*pb.Correction, error) {
-		return view.NewLookup(query).CountCandidates(t.Context(), Options{Accept: func(Ordinal, uint64) bool { return true }}, words, editCount)
+		return view.NewLookup(query.Plan).CountCandidates(t.Context(), Options{Accept: func(Ordinal, uint64) bool { return true }}, words, editCount)
 	})
 	require.NoError(t, err)
 	return query.ApplyCorrections(request, corrections)

@@ -12,7 +12,7 @@ type wordRun struct {
 	word       uint64
 }
 
-func (d documentSet) addRuns(runs []wordRun) {
+func addRuns(d documentSet, runs []wordRun) {
 	for _, run := range runs {
 		for index, words := 0, d[run.first:run.end]; index < len(words); index++ {
 			words[index] |= run.word
@@ -72,8 +72,8 @@ func (t *setTranslator) reset() { t.invertedID, t.work = 0, 0 }
 
 // translateSet includes dead documents, so its result holds for every view. It continues from previous, if that is of source.
 func (t *setTranslator) translateSet(set *grant.Set, source *snapshot, previous translatedSet) translatedSet {
-	if t.documents.resetEmpty(len(source.ordinals)); previous.id == source.id {
-		t.documents.addRuns(previous.runs)
+	if t.documents.ResetEmpty(len(source.ordinals)); previous.id == source.id {
+		addRuns(t.documents, previous.runs)
 		t.addOrdinals(set.Recent[previous.recentCount:], source)
 	} else {
 		t.addBitmap(set.Bitmap, source)
@@ -99,7 +99,7 @@ func (t *setTranslator) addBitmap(members documentSet, source *snapshot) {
 		var word uint64
 		for i, ordinal := range source.ordinals[first:min(first+64, len(source.ordinals))] {
 			if int(ordinal/64) < len(members) {
-				word |= uint64(members.getBit(uint32(ordinal))) << (i & 63)
+				word |= uint64(members.GetBit(uint32(ordinal))) << (i & 63)
 			}
 		}
 		t.documents[first/64], t.work = word, t.work+64
@@ -115,7 +115,7 @@ func (t *setTranslator) addOrdinals(ordinals []uint32, source *snapshot) {
 			continue
 		}
 		if document := t.documentsByOrdinal[ordinal]; int(document) < len(source.ordinals) && source.ordinals[document] == Ordinal(ordinal) {
-			t.documents.addDocument(document)
+			t.documents.AddBit(document)
 		}
 	}
 	t.work += len(ordinals)

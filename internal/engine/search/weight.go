@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
@@ -95,4 +96,54 @@ func (w *termWeight) findBestChunk(layout *segment.Layout, positions []uint32) (
 		}
 	}
 	return best, bestWeight
+}
+
+// weighTerm returns the weights of a scored term.
+func weighTerm(q *queryplan.Plan, index int, s *Statistics) termWeight {
+	return termWeight{
+		title: weighField(q, index, q.Scheme.Scorer.TitleBoost, s.DocumentCount, s.TitleTokenCount, s.TitleFrequencies),
+		chunk: weighField(q, index, 1, s.ChunkCount, s.ChunkTokenCount, s.ChunkFrequencies),
+	}
+}
+
+// weighField returns the highest weight among the uses of a term, so their order has no effect.
+func weighField(q *queryplan.Plan, index int, boost float64, unitCount, tokenCount uint64, frequencies []uint64) fieldWeight {
+	weighTerm := func(term int, weight float64) fieldWeight {
+		return newFieldWeight(&q.Scheme.Scorer, weight*boost, unitCount, tokenCount, frequencies[term])
+	}
+	term := &q.Terms[index]
+	result := weighTerm(index, term.Weight)
+	for _, use := range term.LimitedUses {
+		limit := 0.0
+		for _, source := range use.Limit {
+			limit += float64(weighTerm(source.Term, source.Weight).factor)
+		}
+		result.factor = max(result.factor, min(weighTerm(index, use.Weight).factor, limit))
+	}
+	return result
+}
+
+// ComputeIDScore returns the score of the document that Plan.DocumentID names, which is above that of every other match.
+func ComputeIDScore(q *queryplan.Plan, statistics *Statistics) float64 {
+	if checkStatistics(q, statistics) != nil {
+		return 0 // The search fails.
+	}
+	score := 1 + float64(float64(q.ScoredPrefixCount)*(q.Scheme.Scorer.TitleBoost+1))
+	for term := range q.ScoredCount {
+		weight := weighTerm(q, term, statistics)
+		score += weight.title.factor + weight.chunk.factor
+	}
+	return score
+}
+
+// WeighChunks returns the weights by which a search for q with statistics scores a chunk.
+func WeighChunks(q *queryplan.Plan, statistics Statistics) (weights queryplan.ChunkWeights, err error) {
+	if err := checkStatistics(q, &statistics); err != nil {
+		return weights, err
+	}
+	weights.Prefix = new(newPrefixWeight(&q.Scheme.Scorer, &statistics).chunk).computeWeight
+	for term := range q.ScoredCount {
+		weights.Terms = append(weights.Terms, new(weighTerm(q, term, &statistics).chunk).computeWeight)
+	}
+	return weights, nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -48,7 +49,7 @@ func TestScoresHaveTheSameBitsOnEveryArchitecture(t *testing.T) {
 		}
 		view := buildIndex(scheme, documents...).GetView()
 		for range 100 {
-			query := ParseQuery(scheme, generateWords(1+random.IntN(5))+selectOne(random, "", "*"), true)
+			query := parser.ParseQuery(scheme, generateWords(1+random.IntN(5))+selectOne(random, "", "*"), true)
 			for _, hit := range searchView(t, view, query, Options{Limit: 20}) {
 				scores = binary.LittleEndian.AppendUint64(scores, math.Float64bits(hit.Score))
 			}

@@ -97,7 +97,7 @@ func (s *windowScanner) countProbedLists() (count int) {
 	if len(order) > maxSteppedTermCount {
 		maxBound *= longQueryProbedShare
 	}
-	for ; count < len(order)-1 && !order[count].term.isRequired && order[count].bound < maxBound; count++ {
+	for ; count < len(order)-1 && !order[count].term.IsRequired && order[count].bound < maxBound; count++ {
 		maxBound -= order[count].bound
 	}
 	return count
@@ -109,19 +109,19 @@ func (s *windowScanner) searchWindow(window documentRange, probed, summed []*ter
 	candidates := documentSet(w.candidates[:(end-first+63)/64])
 	clear(w.sums[:64*len(candidates)])
 	sums := w.getSums(end - first)
-	for _, index := range s.query.excludedTerms {
+	for _, index := range s.query.ExcludedTerms {
 		if levels := s.postings[index].Levels; levels != nil {
 			levels.AddBounds(sums, first, &excludedLevelBounds)
 		}
 	}
 	if deltas := [...]float32{float32(ruledOut), 0}; len(w.order) > maxSteppedTermCount && s.mask != nil {
 		for offset := range end - first {
-			sums[offset] += deltas[s.mask.getBit(first+offset)]
+			sums[offset] += deltas[s.mask.GetBit(first+offset)]
 		}
 	}
 	s.summer.lists, s.summer.leveled = s.summer.lists[:0], s.summer.leveled[:0]
 	for _, list := range summed {
-		if list.Levels != nil && (len(w.order) <= maxLeveledTermCount || list.term.isRequired ||
+		if list.Levels != nil && (len(w.order) <= maxLeveledTermCount || list.term.IsRequired ||
 			list.term.chunk.factor < 1) {
 			list.Levels.AddBounds(sums, first, new(list.getProbeBounds()))
 			s.summer.leveled = append(s.summer.leveled, list)
@@ -138,7 +138,7 @@ func (s *windowScanner) searchWindow(window documentRange, probed, summed []*ter
 	}
 	segment.MarkSums(candidates, w.sums[:], minSum)
 	s.bounded = s.bounded[:0]
-	for offset := range candidates.listDocuments {
+	for offset := range candidates.ListBits {
 		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, first + offset, probedBound + float64(w.sums[offset])})
 	}
 	return s.ranker.addPending(s.probeDocuments(probed, nil), len(s.bounded))

@@ -13,7 +13,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
-	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 )
 
 func TestDropClosesFilesOnceTheLastViewIsReleased(t *testing.T) {
@@ -46,7 +46,7 @@ func TestDropClosesFilesOnceTheLastViewIsReleased(t *testing.T) {
 
 	configure(3)
 	r.drops.Wait()
-	if _, err = view.Index.NewLookup(search.ParseQuery(dropped.Scheme, "ticket", false)).CollectStatistics(); err != nil || !isOpen() {
+	if _, err = view.Index.NewLookup(parser.ParseQuery(dropped.Scheme, "ticket", false).Plan).CollectStatistics(); err != nil || !isOpen() {
 		t.Errorf("a query that began before the drop returned error %v, with isOpen=%t", err, isOpen())
 	}
 	view.Release()

@@ -10,7 +10,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/synonym"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
-	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 )
 
 // churningCluster changes the user's memberships before every round. Only partition 1 has the attribute status.
@@ -72,8 +72,8 @@ func (*parsingCluster) IsOverdue() bool { return false }
 
 func (c *parsingCluster) CollectStatistics(request *pb.StatisticsRequest) (answers []*pb.PartitionStatistics, _ error) {
 	for _, read := range request.Partitions {
-		environment := []search.Environment{{Synonyms: c.synonyms}, {Attributes: statusAttribute{}}}[read.PartitionId]
-		query := search.ParseRequest(c.scheme, request.Search, environment)
+		environment := []parser.Environment{{Synonyms: c.synonyms}, {Attributes: statusAttribute{}}}[read.PartitionId]
+		query := parser.ParseRequest(c.scheme, request.Search, environment)
 		answer := &pb.PartitionStatistics{
 			Range: c.partitions[read.PartitionId].Range.Encode(), GenerationId: 1, Timestamp: 1, Principals: &pb.Principals{},
 			Statistics: &pb.Statistics{Expansion: query.GetExpansion()}, Corrections: query.ListCorrectableWords(),
@@ -101,6 +101,6 @@ func TestConditionThatOnlyAnotherPartitionKnowsKeepsTheSynonymsAroundIt(t *testi
 		expansion := plan.Statistics.Expansion
 		require.Equal(t, []string{"status"}, expansion.AttributeNames)
 		require.Len(t, expansion.Synonyms, 1)
-		require.Equal(t, expected, search.FormatCorrectedQuery(request, expansion))
+		require.Equal(t, expected, parser.FormatCorrectedQuery(request, expansion))
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -36,10 +37,10 @@ func TestQueriesMakeAWorkerExtendASegmentAndOrderItByAudience(t *testing.T) {
 	for i := range 2000 {
 		text += fmt.Sprintf(" -zz%c%c%c", 'a'+i%26, 'a'+i/26%26, 'a'+i/676)
 	}
-	query := search.ParseQuery(f.index.Scheme, text, false)
+	query := parser.ParseQuery(f.index.Scheme, text, false)
 	searchIndex := func() (hits []search.Hit, first *segment.Segment) {
 		index := f.pinFreshView().Index
-		lookup := index.NewLookup(query)
+		lookup := index.NewLookup(query.Plan)
 		statistics, err := lookup.CollectStatistics()
 		require.NoError(t, err)
 		options := search.Options{Statistics: statistics, Limit: 10}

@@ -19,7 +19,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
-	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
@@ -220,11 +220,11 @@ func TestDamagedFileIsRebuiltFromTheStore(t *testing.T) {
 		require.NoError(t, os.WriteFile(paths[0], data, 0o600))
 		f.reopenGeneration(false)
 
-		query := search.ParseQuery(f.index.Scheme, "common", false)
-		statistics, err := f.pinFreshView().Index.NewLookup(query).CollectStatistics()
+		query := parser.ParseQuery(f.index.Scheme, "common", false)
+		statistics, err := f.pinFreshView().Index.NewLookup(query.Plan).CollectStatistics()
 		if err != nil {
 			f.index.ReportIndexError(f.catalog.GetOrg(org), err)
-			statistics, err = f.pinFreshView().Index.NewLookup(query).CollectStatistics()
+			statistics, err = f.pinFreshView().Index.NewLookup(query.Plan).CollectStatistics()
 		}
 		if err != nil || statistics.ChunkFrequencies[0] != 200 {
 			t.Fatalf("damage at %d%%: statistics = %v, error = %v", percent, statistics, err)

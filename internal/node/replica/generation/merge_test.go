@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
@@ -76,7 +76,7 @@ func TestLargeMergeRunsInAWorkerAndSurvivesARestart(t *testing.T) {
 		t.Fatal("the merged segment is on the heap, expected it in a file")
 	}
 	f.requireIndexEqualsStore()
-	statistics, err := f.pinFreshView().Index.NewLookup(search.ParseQuery(f.index.Scheme, "common", false)).CollectStatistics()
+	statistics, err := f.pinFreshView().Index.NewLookup(parser.ParseQuery(f.index.Scheme, "common", false).Plan).CollectStatistics()
 	if err != nil || statistics.DocumentCount != documentCount-deletedCount || statistics.ChunkFrequencies[0] != statistics.ChunkCount {
 		t.Fatalf("statistics = %+v, error = %v, expected the term in every chunk of %d documents", statistics, err, documentCount-deletedCount)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -169,7 +170,7 @@ func convertRequest(t testing.TB, request *api.SearchRequest) *pb.SearchRequest 
 func (s modelState) findHits(t testing.TB, request *pb.SearchRequest, principals []string, pinned *search.Pinned) ([]search.Hit, *pb.SearchResponse, error) {
 	filter, err := attribute.ParseFilter(request.Filter, time.Time{})
 	require.NoError(t, err)
-	lookup, answer := s.index.NewLookup(search.ParseQuery(s.scheme, request.Query, false)), &pb.SearchResponse{}
+	lookup, answer := s.index.NewLookup(parser.ParseQuery(s.scheme, request.Query, false).Plan), &pb.SearchResponse{}
 	statistics, err := lookup.CollectStatistics()
 	require.NoError(t, err)
 	hits, err := (&Search{

@@ -2,7 +2,7 @@ package query
 
 import (
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
 
@@ -33,7 +33,7 @@ func (a *readableAttributes) HasAttribute(name string) bool {
 // limitAttributeNames makes only readable documents decide which names in the query are attributes. Outside the home
 // partition, that takes principals. If they are nil, all documents decide, and the router treats the result as a guess.
 func (w *worker) limitAttributeNames(v *view, principals *pb.Principals, maxWriteTimestamp uint64) {
-	if !search.MayHaveCondition(w.request) || principals == nil && !v.isHome(w.request.Org) {
+	if !parser.MayHaveCondition(w.request) || principals == nil && !v.isHome(w.request.Org) {
 		return
 	}
 	v.attributes = &readableAttributes{catalog: v.Catalog, checkpoint: w.yieldIfDue, maxWriteTimestamp: maxWriteTimestamp, getSubject: func() *catalog.Subject {

@@ -12,7 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
-	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/load/admission"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/composite"
@@ -48,7 +48,7 @@ type worker struct {
 	runTask func(w *worker, index int) error
 	// ticket and query are nil until a task misses the cache.
 	ticket *ticket
-	query  *search.Query
+	query  *parser.Query
 	// generationID is that of the scheme of query.
 	generationID uint64
 	// statistics are those that the last task has collected.
@@ -86,7 +86,7 @@ func (w *worker) runRemainingTasks() (err error) {
 }
 
 // acquireSlot must precede any work whose cost depends on the query or the documents. It sets w.query.
-func (w *worker) acquireSlot(g *composite.Generation, environment search.Environment) (err error) {
+func (w *worker) acquireSlot(g *composite.Generation, environment parser.Environment) (err error) {
 	if w.ticket != nil {
 		err = w.yieldIfDue()
 	} else {
@@ -95,7 +95,7 @@ func (w *worker) acquireSlot(g *composite.Generation, environment search.Environ
 	// The home partition's generation differs from that of the others after a wrong guess.
 	if id := g.GetSettings().Id; err == nil && (id != w.generationID || !w.query.IsValidIn(environment)) {
 		environment.Thesauri = w.thesauri
-		w.query, w.generationID = search.ParseRequest(g.GetScheme(w.request.Org), w.request, environment), id
+		w.query, w.generationID = parser.ParseRequest(g.GetScheme(w.request.Org), w.request, environment), id
 	}
 	return err
 }

@@ -2,12 +2,13 @@ package query
 
 import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/search"
 )
 
 // mayHaveDocumentID reports whether the text of query may be the ID of a document in the partition of v.
-func (v *view) mayHaveDocumentID(org string, query *search.Query) bool {
-	id := query.GetDocumentID()
+func (v *view) mayHaveDocumentID(org string, query *parser.Query) bool {
+	id := query.DocumentID
 	return id != "" && v.Keys.Contains(keyspace.GetDocumentKey(org, id))
 }
 
@@ -16,7 +17,7 @@ func (w *worker) findPinnedDocument(v *view, statistics *search.Statistics) (*se
 	if !v.mayHaveDocumentID(w.request.Org, w.query) {
 		return nil, nil
 	}
-	stored, err := w.config.Store.GetDocument(w.request.Org, w.query.GetDocumentID())
+	stored, err := w.config.Store.GetDocument(w.request.Org, w.query.DocumentID)
 	if err != nil || !stored.IsLive() {
 		return nil, err
 	}
@@ -24,5 +25,5 @@ func (w *worker) findPinnedDocument(v *view, statistics *search.Statistics) (*se
 	if !isFound {
 		return nil, nil
 	}
-	return &search.Pinned{Ordinal: search.Ordinal(ordinal), Score: w.query.ComputeIDScore(statistics)}, nil
+	return &search.Pinned{Ordinal: search.Ordinal(ordinal), Score: search.ComputeIDScore(w.query.Plan, statistics)}, nil
 }

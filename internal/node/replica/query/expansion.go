@@ -7,6 +7,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/typo"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -18,8 +19,8 @@ func getRecencyTime(now time.Time) int64 {
 	return (now.Unix()/secondsPerDay + 1) * secondsPerDay
 }
 
-func (v *view) getEnvironment() search.Environment {
-	environment := search.Environment{Synonyms: v.Catalog.Synonyms, Attributes: v.Catalog, RecencyTime: v.recencyTime}
+func (v *view) getEnvironment() parser.Environment {
+	environment := parser.Environment{Synonyms: v.Catalog.Synonyms, Attributes: v.Catalog, RecencyTime: v.recencyTime}
 	if v.attributes != nil {
 		environment.Attributes = v.attributes
 	}
@@ -27,7 +28,7 @@ func (v *view) getEnvironment() search.Environment {
 }
 
 // setRecencySource lets lookup read the attribute by which query ranks recent documents, if there is one.
-func (v *view) setRecencySource(lookup *search.Lookup, query *search.Query) {
+func (v *view) setRecencySource(lookup *search.Lookup, query *parser.Query) {
 	if name := query.GetRecencyAttribute(); name != "" {
 		source := v.Catalog.NewAttributeReader(name)
 		lookup.GetTime = func(ordinal search.Ordinal) float64 {

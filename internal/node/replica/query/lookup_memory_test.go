@@ -8,7 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/highlight"
 )
 
 func TestLongQueriesShareBoundedMemory(t *testing.T) {
@@ -32,7 +32,7 @@ func TestTextsWithMarkupShareBoundedMemory(t *testing.T) {
 	var budgets []*textBudget
 	for len(budgets) < 100 {
 		budget := &textBudget{worker: &worker{call: &call{Server: server, ctx: t.Context(), request: &pb.SearchRequest{Org: fmt.Sprint(len(budgets))}}}}
-		if err := fillSnippet(&pb.HitText{}, email.query, email.match, email.compressedBody, search.TextBudget{}, budget.reserveSource); err != nil {
+		if err := fillSnippet(&pb.HitText{}, email.highlighter, email.match, email.compressedBody, highlight.Budget{}, budget.reserveSource); err != nil {
 			require.True(t, apierror.HasCode(err, apierror.Overloaded), "error=%v", err)
 			break
 		}

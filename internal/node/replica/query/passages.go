@@ -5,12 +5,13 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/highlight"
 	"github.com/genswitch/genswitch/internal/engine/search"
 )
 
 // buildPassages returns the best chunks of an encoded text.
-func (w *worker) buildPassages(encoded []byte) ([]*pb.Passage, error) {
-	builder, err := w.query.NewPassageBuilder(search.DecodeStatistics(cmp.Or(w.request.Statistics, w.statistics)))
+func (w *worker) buildPassages(highlighter *highlight.Highlighter, encoded []byte) ([]*pb.Passage, error) {
+	weights, err := search.WeighChunks(w.query.Plan, search.DecodeStatistics(cmp.Or(w.request.Statistics, w.statistics)))
 	if err != nil {
 		return nil, err
 	}
@@ -24,5 +25,5 @@ func (w *worker) buildPassages(encoded []byte) ([]*pb.Passage, error) {
 	if err := budget.reserveSource(*buffer, w.query.HasMarkup(contentType)); err != nil {
 		return nil, err
 	}
-	return builder.BuildPassages(*buffer, contentType, int(w.request.PassageCount), budget.getLimits(), w.chargePage)
+	return highlighter.NewPassageBuilder(weights).BuildPassages(*buffer, contentType, int(w.request.PassageCount), budget.getLimits(), w.chargePage)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -33,8 +34,8 @@ func (w *worker) collectStatistics(v *view, request *pb.StatisticsRequest, encod
 			statistics, err := lookup.CollectStatistics()
 			if err == nil {
 				// Only the next round reports awaiting documents and invalid conditions, and that must not depend on unreadable words.
-				answer.Statistics, answer.HasNoMatch = w.encodeStatistics(statistics), !w.query.CanMatch(statistics) && v.Catalog.GetAwaitingCount() == 0 &&
-					!v.mayHaveDocumentID(w.request.Org, w.query) && !search.MayHaveCondition(w.request)
+				answer.Statistics, answer.HasNoMatch = w.encodeStatistics(statistics), !search.CanMatch(w.query.Plan, statistics) && v.Catalog.GetAwaitingCount() == 0 &&
+					!v.mayHaveDocumentID(w.request.Org, w.query) && !parser.MayHaveCondition(w.request)
 			}
 			return err
 		})
@@ -67,10 +68,10 @@ func (w *worker) startLookup(v *view) (*search.Lookup, error) {
 	} else if v.attributes != nil && v.attributes.err != nil {
 		return nil, v.attributes.err
 	}
-	if err := w.chargeLookup(v.Index.EstimateLookupBytes(w.query) + filterExpansion*int64(len(w.request.Filter))); err != nil {
+	if err := w.chargeLookup(v.Index.EstimateLookupBytes(w.query.Plan) + filterExpansion*int64(len(w.request.Filter))); err != nil {
 		return nil, err
 	}
-	lookup := v.Index.NewLookup(w.query)
+	lookup := v.Index.NewLookup(w.query.Plan)
 	lookup.Checkpoint = w.yieldIfDue
 	v.setRecencySource(lookup, w.query)
 	return lookup, nil

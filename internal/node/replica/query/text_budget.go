@@ -1,6 +1,6 @@
 package query
 
-import "github.com/genswitch/genswitch/internal/engine/search"
+import "github.com/genswitch/genswitch/internal/engine/highlight"
 
 // markupExpansion is the memory of a source with markup, of its visible text and of their offsets, in multiples of the source.
 const markupExpansion = 8
@@ -23,6 +23,6 @@ func (b *textBudget) reserveAnalysis(byteCount int64) error {
 	return b.worker.growLookup(b.sourceBytes + byteCount)
 }
 
-func (b *textBudget) getLimits() search.TextBudget {
-	return search.TextBudget{Checkpoint: b.worker.yieldIfDue, ReserveMemory: b.reserveAnalysis}
+func (b *textBudget) getLimits() highlight.Budget {
+	return highlight.Budget{Checkpoint: b.worker.yieldIfDue, ReserveMemory: b.reserveAnalysis}
 }

@@ -11,13 +11,14 @@ import (
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
-	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/highlight"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 )
 
 // htmlEmail is a body with an inline image of 1 MB, and a match in it.
 type htmlEmail struct {
-	query                *search.Query
-	match                search.Hit
+	highlighter          *highlight.Highlighter
+	match                highlight.MatchedBody
 	body, compressedBody []byte
 }
 
@@ -32,7 +33,7 @@ func newHTMLEmail(t testing.TB, template string) htmlEmail {
 	start := uint32(strings.Index(body, "printer "))
 	_, compressedBody, err := document.DecodeTitle(document.EncodeContent(nil, []byte(body), nil).Text)
 	require.NoError(t, err)
-	return htmlEmail{search.ParseQuery(scheme, "printer", false), search.Hit{ChunkStart: start, ChunkEnd: start + 7}, []byte(body), compressedBody}
+	return htmlEmail{highlight.NewHighlighter(parser.ParseQuery(scheme, "printer", false).Plan), highlight.MatchedBody{ChunkStart: start, ChunkEnd: start + 7}, []byte(body), compressedBody}
 }
 
 func TestHTMLSnippetReadsTheWholeBodyOnlyIfItDependsOnIt(t *testing.T) {
@@ -43,12 +44,12 @@ func TestHTMLSnippetReadsTheWholeBodyOnlyIfItDependsOnIt(t *testing.T) {
 		"printer <!-- TEXT IMAGE --> end":             true,
 	} {
 		email, text := newHTMLEmail(t, template), &pb.HitText{}
-		require.NoError(t, fillSnippet(text, email.query, email.match, email.compressedBody, search.TextBudget{}, func([]byte, bool) error { return nil }))
+		require.NoError(t, fillSnippet(text, email.highlighter, email.match, email.compressedBody, highlight.Budget{}, func([]byte, bool) error { return nil }))
 		readWholeBody := func(int, int) ([]byte, int, error) { return email.body, 0, nil }
-		if expected, _, _ := email.query.BuildSnippet(email.match, readWholeBody, search.TextBudget{}); text.Snippet != expected {
+		if expected, _, _ := email.highlighter.BuildSnippet(email.match, readWholeBody, highlight.Budget{}); text.Snippet != expected {
 			t.Errorf("%s: snippet is %q, expected %q", template, text.Snippet, expected)
 		}
-		if _, end := email.query.GetSourceRange(email.match); email.query.NeedsWholeBody(email.match, email.body[:end]) != expectedNeed {
+		if _, end := email.highlighter.GetSourceRange(email.match); email.highlighter.NeedsWholeBody(email.match, email.body[:end]) != expectedNeed {
 			t.Errorf("%s: NeedsWholeBody is %t, expected %t", template, !expectedNeed, expectedNeed)
 		}
 	}
@@ -60,7 +61,7 @@ func BenchmarkHTMLSnippet(b *testing.B) {
 			email := newHTMLEmail(b, template)
 			b.ReportAllocs()
 			for b.Loop() {
-				require.NoError(b, fillSnippet(&pb.HitText{}, email.query, email.match, email.compressedBody, search.TextBudget{}, func([]byte, bool) error { return nil }))
+				require.NoError(b, fillSnippet(&pb.HitText{}, email.highlighter, email.match, email.compressedBody, highlight.Budget{}, func([]byte, bool) error { return nil }))
 			}
 		})
 	}

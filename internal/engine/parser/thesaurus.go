@@ -1,4 +1,4 @@
-package search
+package parser
 
 import (
 	"slices"
@@ -51,7 +51,7 @@ func (q *Query) newThesaurus(sets [][]string, compounds *thesaurus) *thesaurus {
 
 // listSpellings returns the alternatives of an entry, and its compound written the other way.
 func (q *Query) listSpellings(text string, compounds *thesaurus) []analysis.Sequence {
-	spellings := q.scheme.AnalyzeQuery(text, false).Alternatives
+	spellings := q.Scheme.AnalyzeQuery(text, false).Alternatives
 	if len(spellings) == 0 || compounds == nil {
 		return spellings
 	}
@@ -109,10 +109,10 @@ func (t *thesaurus) findNode(node int, terms []analysis.QueryTerm) int {
 var compoundThesauri sync.Map
 
 func (q *Query) loadCompounds() *thesaurus {
-	key := q.getAnalyzerPool()
+	key := q.HashAnalyzer()
 	cached, exists := compoundThesauri.Load(key)
 	if !exists {
-		cached, _ = compoundThesauri.LoadOrStore(key, sync.OnceValue(func() *thesaurus { return q.newThesaurus(q.scheme.ListCompounds(), nil) }))
+		cached, _ = compoundThesauri.LoadOrStore(key, sync.OnceValue(func() *thesaurus { return q.newThesaurus(q.Scheme.ListCompounds(), nil) }))
 	}
 	return cached.(func() *thesaurus)()
 }

@@ -1,4 +1,4 @@
-package search
+package parser
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/synonym"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 )
 
 // Environment is the state of one partition from which a query gets its pb.Expansion.
@@ -81,7 +82,7 @@ func (q *Query) ApplyCorrections(request *pb.SearchRequest, corrections []*pb.Co
 	expansion := cmp.Or(q.GetExpansion(), emptyExpansion).CloneVT()
 	SetCorrections(expansion, corrections)
 	environment := Environment{Synonyms: q.expander.environment.Synonyms, Thesauri: q.expander.environment.Thesauri}
-	return parseRequest(q.scheme, request, expander{fixed: expansion, environment: environment})
+	return parseRequest(q.Scheme, request, expander{fixed: expansion, environment: environment})
 }
 
 // SetCorrections adds corrections to expansion. Their suggestions can have synonyms that it lacks.
@@ -96,7 +97,7 @@ func parseRequest(scheme *analysis.Scheme, request *pb.SearchRequest, x expander
 		x.fixed = x.fixed.CloneVT()
 		x.fixed.RenewsSynonyms = false
 	}
-	q := &Query{scheme: scheme, text: request.Query, expander: x, correctsTypos: request.CorrectsTypos}
+	q := &Query{Plan: &queryplan.Plan{Scheme: scheme}, text: request.Query, expander: x, correctsTypos: request.CorrectsTypos}
 	q.compileText(request.IsPlain, request.MatchAny)
 	q.RequireWords(int(request.MinMatchingWords))
 	return q

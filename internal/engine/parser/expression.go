@@ -1,4 +1,4 @@
-package search
+package parser
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"unicode"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 )
 
 // operator joins the operands of an expression. A later one binds tighter.
@@ -43,7 +44,7 @@ type expression struct {
 	isStar bool
 	// splitsWord makes each token of the word an alternative of its own.
 	splitsWord   bool
-	alternatives []sequence // set by Query.addLeaf
+	alternatives []queryplan.Sequence // set by Query.addLeaf
 	// weight scales the scores of the terms of text. It is 0 for an omitted stop word.
 	weight   float64
 	variants []variant
@@ -68,7 +69,7 @@ func joinOperands(joiner operator, operands []*expression) *expression {
 
 func (e *expression) matchesAll() bool { return e.isStar && e.isNegated }
 
-// visitLeaves tells visit whether an odd number of negations applies to each leaf. isExcluded says that of e's parent.
+// visitLeaves tells visit whether an odd number of negations applies to each leaf. IsExcluded says that of e's parent.
 func (e *expression) visitLeaves(isExcluded bool, visit func(leaf *expression, isExcluded bool)) {
 	if isExcluded = isExcluded != e.isNegated; e.operator == noOperator {
 		visit(e, isExcluded)
@@ -98,7 +99,7 @@ func (e *expression) isCondition() bool {
 
 func (e *expression) hasText() bool { return !e.isCondition() }
 
-// isRequired reports whether a list needs e under the operator "or" too.
+// IsRequired reports whether a list needs e under the operator "or" too.
 func (e *expression) isRequired() bool {
 	return e.isNegated || e.isQuoted || e.operator == andOperator || e.isJoinedToCondition || slices.ContainsFunc(e.operands, (*expression).isRequired)
 }
@@ -127,7 +128,7 @@ type itemGroup struct {
 // parseExpression returns nil for a query without a term. canMatch is false if the query has no hits whatever its
 // expression is: it names nothing to find, and does not ask for all documents.
 func (q *Query) parseExpression(items []queryItem, matchAny bool) (root *expression, canMatch bool) {
-	p := expressionParser{scheme: q.scheme, matchAny: matchAny, items: items}
+	p := expressionParser{scheme: q.Scheme, matchAny: matchAny, items: items}
 	if root = p.parseList(); p.hasConditions {
 		root = q.extractConditions(root)
 	}

@@ -1,4 +1,4 @@
-package search
+package parser
 
 import (
 	"slices"
@@ -19,14 +19,14 @@ const (
 	otherWordWeight = 1.0 / 32
 	// laterCandidateWeight is that of each candidate after the best one.
 	laterCandidateWeight = 0.5
-	// minFieldRatio is that of the highest title_boost. It keeps the weights far above minBound.
-	minFieldRatio = 0.001
+	// MinFieldRatio is that of the highest title_boost. It keeps the weights far above minBound.
+	MinFieldRatio = 0.001
 )
 
 // getFieldRatio returns the weight of the lighter field relative to the heavier. It scales correctionWeight and otherWordWeight,
 // which then hold whichever fields have the words.
 func getFieldRatio(scorer *analysis.ScorerConfig) float64 {
-	return max(min(scorer.TitleBoost, 1/scorer.TitleBoost), minFieldRatio)
+	return max(min(scorer.TitleBoost, 1/scorer.TitleBoost), MinFieldRatio)
 }
 
 // itemCorrection describes an item whose text is one of the words of a suggestion.
@@ -188,14 +188,14 @@ func (q *Query) correctWords(root *expression, matchAny bool) {
 	if !hasCorrections && (!q.correctsTypos || q.expander.fixed != nil && !q.expander.renewsSynonyms) {
 		return
 	}
-	lowersOtherWords, otherWeight := root.requiresExactWord(matchAny), otherWordWeight*getFieldRatio(&q.scheme.Scorer)
+	lowersOtherWords, otherWeight := root.requiresExactWord(matchAny), otherWordWeight*getFieldRatio(&q.Scheme.Scorer)
 	root.visitLeaves(false, func(leaf *expression, isExcluded bool) {
 		switch {
 		case isExcluded:
 		case !hasCorrections:
 			q.collectCorrectableWord(leaf)
 		case leaf.item.correction != nil:
-			leaf.applyCorrection(q.scheme)
+			leaf.applyCorrection(q.Scheme)
 		}
 		if lowersOtherWords && !leaf.hasExactMatches() {
 			leaf.weight *= otherWeight

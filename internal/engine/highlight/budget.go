@@ -1,4 +1,4 @@
-package search
+package highlight
 
 import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -11,9 +11,9 @@ const maxTextAnalysisBytes = 384 << 20
 // These are the bytes, with the growth of their slices, that a textAnalyzer needs for each item of a long text.
 const bytesPerTextToken, bytesPerTextOccurrence, bytesPerTextTerm = 20, 72, 100
 
-// TextBudget limits the work on the text of a hit. Its functions may be nil.
-type TextBudget struct {
-	// Checkpoint is as in a Lookup.
+// Budget limits the work on the text of a hit. Its functions may be nil.
+type Budget struct {
+	// Checkpoint is that of a workmeter.Meter.
 	Checkpoint func() error
 	// ReserveMemory is called with the total that the analysis of a long text needs, before it takes that.
 	ReserveMemory func(byteCount int64) error
@@ -42,5 +42,5 @@ func (a *textAnalyzer) reserveTotal() error {
 			return err
 		}
 	}
-	return a.passCheckpoint()
+	return a.PassCheckpoint()
 }

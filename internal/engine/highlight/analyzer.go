@@ -1,16 +1,15 @@
-package search
+package highlight
 
 import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"strconv"
 	"sync"
 	"unicode/utf8"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/occurrence"
+	"github.com/genswitch/genswitch/internal/engine/workmeter"
 )
 
 const (
@@ -24,7 +23,7 @@ const (
 
 // textAnalyzer analyzes queries and the surroundings of matches.
 type textAnalyzer struct {
-	workMeter
+	workmeter.Meter
 	reserveMemory func(byteCount int64) error
 	// tokenBytes and pipelineBytes are the two parts of what has been reserved.
 	tokenBytes, pipelineBytes int64
@@ -33,7 +32,7 @@ type textAnalyzer struct {
 	field                     analysis.Field
 	tokens                    []textToken
 	matches                   []textMatch
-	finder                    occurrenceFinder
+	finder                    occurrence.Finder
 	positions                 []uint32
 	prefixIndexes             []int
 	// folded and selected have the length of the text that is being analyzed.
@@ -43,32 +42,25 @@ type textAnalyzer struct {
 // analyzerPools maps the hash of an analyzer's and a chunker's configuration to a *sync.Pool of *textAnalyzer.
 var analyzerPools sync.Map
 
-// getAnalyzerPool returns the same pool for all schemes with the analyzer and the chunker of q.
-func (q *Query) getAnalyzerPool() *sync.Pool {
-	config, chunker := &q.scheme.Analyzer, &q.scheme.Chunker
-	names := append(appendVarints(make([]byte, 0, 256), chunker.Size, chunker.Overlap), chunker.Type...)
-	names = append(strconv.AppendBool(names, config.StripHTML), config.Tokenizer...)
-	for _, filter := range config.Filters {
-		names = append(append(names, ' '), filter...)
-	}
-	key := xxh3.Hash128(names)
+// getAnalyzerPool returns the same pool for all schemes with the analyzer and the chunker of h.
+func (h *Highlighter) getAnalyzerPool() *sync.Pool {
+	key := h.HashAnalyzer()
 	found, exists := analyzerPools.Load(key)
 	if !exists {
 		pool := new(sync.Pool)
-		scheme := &analysis.Scheme{Analyzer: *config, Chunker: *chunker}
+		scheme := &analysis.Scheme{Analyzer: h.Scheme.Analyzer, Chunker: h.Scheme.Chunker}
 		pool.New = func() any { return &textAnalyzer{pool: pool, analyzer: analysis.NewAnalyzer(scheme)} }
 		found, _ = analyzerPools.LoadOrStore(key, pool)
 	}
 	return found.(*sync.Pool)
 }
 
-func (q *Query) acquireAnalyzer(budget TextBudget) *textAnalyzer {
-	h := &q.highlighter
+func (h *Highlighter) acquireAnalyzer(budget Budget) *textAnalyzer {
 	h.prepareOnce.Do(func() {
-		h.analyzerPool, h.sourcePrefixes, h.prefixesByTerm = q.getAnalyzerPool(), q.buildSourcePrefixes(), q.indexPrefixes()
+		h.analyzerPool, h.sourcePrefixes, h.prefixesByTerm = h.getAnalyzerPool(), h.buildSourcePrefixes(), h.indexPrefixes()
 	})
 	a := h.analyzerPool.Get().(*textAnalyzer)
-	a.workMeter, a.reserveMemory = workMeter{Checkpoint: budget.Checkpoint, ctx: context.Background()}, budget.ReserveMemory
+	a.Meter, a.reserveMemory = workmeter.Meter{Checkpoint: budget.Checkpoint, Context: context.Background()}, budget.ReserveMemory
 	return a
 }
 
@@ -81,27 +73,27 @@ func (a *textAnalyzer) release() {
 
 // buildSourcePrefixes returns results of foldCase, one of which every ASCII word with a scored term or a completion
 // contains. It returns nil if every word has to be analyzed.
-func (q *Query) buildSourcePrefixes() [][]byte {
-	if q.scoredCount+2*q.scoredPrefixCount > maxPrefixCount || q.highlighter.maxOffset > 0 {
+func (h *Highlighter) buildSourcePrefixes() [][]byte {
+	if h.ScoredCount+2*h.ScoredPrefixCount > maxPrefixCount || h.Highlights.MaxOffset > 0 {
 		return nil
 	}
-	terms := make([][]byte, 0, q.scoredCount+2*q.scoredPrefixCount)
-	for _, term := range q.terms[:q.scoredCount] {
-		terms = append(terms, term.text)
+	terms := make([][]byte, 0, h.ScoredCount+2*h.ScoredPrefixCount)
+	for _, term := range h.Terms[:h.ScoredCount] {
+		terms = append(terms, term.Text)
 	}
-	for _, prefix := range q.prefixes[:q.scoredPrefixCount] {
-		if terms = append(terms, []byte(prefix.text)); prefix.stem != "" && prefix.stem != prefix.text {
-			terms = append(terms, []byte(prefix.stem))
+	for _, prefix := range h.Prefixes[:h.ScoredPrefixCount] {
+		if terms = append(terms, []byte(prefix.Text)); prefix.Stem != "" && prefix.Stem != prefix.Text {
+			terms = append(terms, []byte(prefix.Stem))
 		}
 	}
 	for i, term := range terms {
-		prefix, isKnown := q.scheme.GetSourcePrefix(term)
+		prefix, isKnown := h.Scheme.GetSourcePrefix(term)
 		if !isKnown {
 			return nil
 		}
 		terms[i], _ = foldCase(nil, prefix)
 	}
-	return append(terms, q.scheme.GetASCIIJoiners()...)
+	return append(terms, h.Scheme.GetASCIIJoiners()...)
 }
 
 // Each has the same value in all its bytes.

@@ -1,4 +1,4 @@
-package search
+package parser
 
 import (
 	"cmp"
@@ -28,7 +28,7 @@ type synonymMatcher struct {
 // expandWords adds the variants of words, which is expressionParser.words, and records the organization's sets among them.
 func (q *Query) expandWords(words []*expression) {
 	x, synonyms, compounds := &q.expander, synonymMatcher{}, synonymMatcher{}
-	if q.scheme.ListCompounds() != nil {
+	if q.Scheme.ListCompounds() != nil {
 		compounds.thesaurus = q.loadCompounds()
 	}
 	value := x.environment.Synonyms
@@ -51,7 +51,7 @@ func (q *Query) expandWords(words []*expression) {
 			synonyms.addSynonyms(words[i:end])
 			compounds.addSynonyms(words[i:end])
 		}
-		addNumberVariants(q.scheme, words[:end])
+		addNumberVariants(q.Scheme, words[:end])
 		words = words[min(end+1, len(words)):]
 	}
 	if recordsSets {

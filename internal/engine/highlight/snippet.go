@@ -1,4 +1,4 @@
-package search
+package highlight
 
 import (
 	"math"
@@ -30,9 +30,16 @@ type byteRange struct {
 	start, end int
 }
 
+// MatchedBody is the location of a match in a body.
+type MatchedBody struct {
+	// ChunkStart and ChunkEnd are those of search.Hit.
+	ChunkStart, ChunkEnd uint32
+	ContentType          document.ContentType
+}
+
 // GetExcerptRange returns the part of the body that usually determines the snippet. end may be past the body's end.
-func (h *Hit) GetExcerptRange() (start, end int) {
-	return max(int(h.ChunkStart)-snippetBytes-maxContextSearch, 0), int(max(h.ChunkStart, h.ChunkEnd)) + maxMatchBytes + maxContextSearch
+func (b *MatchedBody) GetExcerptRange() (start, end int) {
+	return max(int(b.ChunkStart)-snippetBytes-maxContextSearch, 0), int(max(b.ChunkStart, b.ChunkEnd)) + maxMatchBytes + maxContextSearch
 }
 
 // BodyReader returns a body from excerptStart on, at least from start to end or to its own end. The excerpt need only be
@@ -48,29 +55,29 @@ type snippetSource struct {
 }
 
 // BuildSnippet returns about 200 bytes of the body around a match in the best chunk of hit, or the start of the body if
-// only the title matches. highlights are the increasing, disjoint byte ranges of what q matches in snippet.
-func (q *Query) BuildSnippet(hit Hit, readBody BodyReader, budget TextBudget) (snippet string, highlights [][2]int, err error) {
-	a := q.acquireAnalyzer(budget)
+// only the title matches. highlights are the increasing, disjoint byte ranges of what h matches in snippet.
+func (h *Highlighter) BuildSnippet(hit MatchedBody, readBody BodyReader, budget Budget) (snippet string, highlights [][2]int, err error) {
+	a := h.acquireAnalyzer(budget)
 	defer a.release()
-	excerpt, excerptStart, err := readBody(q.GetSourceRange(hit))
+	excerpt, excerptStart, err := readBody(h.GetSourceRange(hit))
 	if err != nil {
 		return "", nil, err
 	}
-	if !q.NeedsWholeBody(hit, excerpt) {
-		if snippet, highlights, isExact := a.cutSnippet(q, q.buildSnippetSource(hit, excerpt, excerptStart, false)); isExact {
-			return snippet, highlights, a.checkpointError
+	if !h.NeedsWholeBody(hit, excerpt) {
+		if snippet, highlights, isExact := a.cutSnippet(h, h.buildSnippetSource(hit, excerpt, excerptStart, false)); isExact {
+			return snippet, highlights, a.CheckpointError
 		}
 	}
 	if excerpt, _, err = readBody(0, math.MaxInt32); err != nil {
 		return "", nil, err
 	}
-	snippet, highlights, _ = a.cutSnippet(q, q.buildSnippetSource(hit, excerpt, 0, true))
-	return snippet, highlights, a.checkpointError
+	snippet, highlights, _ = a.cutSnippet(h, h.buildSnippetSource(hit, excerpt, 0, true))
+	return snippet, highlights, a.CheckpointError
 }
 
 // buildSnippetSource takes the body from excerptStart on. Unless isWhole, the result ends with the excerpt range of hit.
-func (q *Query) buildSnippetSource(hit Hit, excerpt []byte, excerptStart int, isWhole bool) snippetSource {
-	if q.scheme.HasMarkup(hit.ContentType) {
+func (h *Highlighter) buildSnippetSource(hit MatchedBody, excerpt []byte, excerptStart int, isWhole bool) snippetSource {
+	if h.Scheme.HasMarkup(hit.ContentType) {
 		hit, excerpt = extractVisibleText(hit, excerpt, isWhole)
 	}
 	source := snippetSource{text: excerpt, hasTextBefore: excerptStart > 0}
@@ -82,7 +89,7 @@ func (q *Query) buildSnippetSource(hit Hit, excerpt []byte, excerptStart int, is
 }
 
 // cutSnippet is BuildSnippet for source. isExact is false if the highlights depend on text outside it.
-func (a *textAnalyzer) cutSnippet(q *Query, source snippetSource) (snippet string, highlights [][2]int, isExact bool) {
+func (a *textAnalyzer) cutSnippet(h *Highlighter, source snippetSource) (snippet string, highlights [][2]int, isExact bool) {
 	text, target := source.text, source.target
 	if target.start >= target.end {
 		cut := selectSnippet(text, byteRange{})
@@ -92,39 +99,38 @@ func (a *textAnalyzer) cutSnippet(q *Query, source snippetSource) (snippet strin
 	var matches []textMatch
 	for _, end := range [...]int{min(target.end, target.start+maxFirstTargetBytes), target.end} {
 		analyzed = byteRange{target.start - leadingBytes, end + snippetBytes - leadingBytes}
-		matches, isExact = a.findBodyMatches(q, source, analyzed)
-		if match = selectMatch(matches, byteRange{target.start, end}, text); end == target.end || match.start < match.end || !isExact || a.checkpointError != nil {
+		matches, isExact = a.findBodyMatches(h, source, analyzed)
+		if match = selectMatch(matches, byteRange{target.start, end}, text); end == target.end || match.start < match.end || !isExact || a.CheckpointError != nil {
 			break
 		}
 	}
 	cut := selectSnippet(text, match)
 	if isExact && (cut.start < analyzed.start || cut.end > analyzed.end) {
-		matches, isExact = a.findBodyMatches(q, source, cut)
+		matches, isExact = a.findBodyMatches(h, source, cut)
 	}
 	return string(text[cut.start:cut.end]), buildHighlights(matches, cut), isExact
 }
 
 // findBodyMatches returns at least the matches in a part of source. It widens the analyzed text until that holds every
 // sequence that may overlap part, without its outermost tokens, which can be truncated. isExact is false if source is too short.
-func (a *textAnalyzer) findBodyMatches(q *Query, source snippetSource, part byteRange) (_ []textMatch, isExact bool) {
-	h := &q.highlighter
-	for margin := min(int(h.maxOffset)*maxWordSearch, maxPhraseMargin); ; margin *= 4 {
+func (a *textAnalyzer) findBodyMatches(h *Highlighter, source snippetSource, part byteRange) (_ []textMatch, isExact bool) {
+	for margin := min(int(h.Highlights.MaxOffset)*maxWordSearch, maxPhraseMargin); ; margin *= 4 {
 		analyzed := expandToWhitespace(source.text, byteRange{part.start - margin, part.end + margin})
 		text := source.text[analyzed.start:analyzed.end]
 		if h.sourcePrefixes != nil {
 			text = a.selectWords(text, h.sourcePrefixes)
 		}
-		a.collectTokens(q, text, document.PlainText)
+		a.collectTokens(h, text, document.PlainText)
 		before, after := a.measureContext(byteRange{part.start - analyzed.start, part.end - analyzed.start})
-		lacksBefore, lacksAfter := before <= h.maxOffset, after <= h.maxOffset
+		lacksBefore, lacksAfter := before <= h.Highlights.MaxOffset, after <= h.Highlights.MaxOffset
 		switch {
-		case h.maxOffset == 0 || a.addWork(len(text)) != nil:
+		case h.Highlights.MaxOffset == 0 || a.AddWork(len(text)) != nil:
 		case lacksBefore && analyzed.start > 0, lacksAfter && analyzed.end < len(source.text):
 			continue
 		case lacksBefore && source.hasTextBefore, lacksAfter && source.hasTextAfter:
 			return nil, false
 		}
-		return a.findMatches(q, source.text, analyzed, false), true
+		return a.findMatches(h, source.text, analyzed, false), true
 	}
 }
 

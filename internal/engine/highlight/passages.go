@@ -1,4 +1,4 @@
-package search
+package highlight
 
 import (
 	"bytes"
@@ -10,46 +10,42 @@ import (
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
 )
+
+// workPerChunkToken is the cost of scoring one token, in the units of a workmeter.Meter.
+const workPerChunkToken = 8
 
 // PassageBuilder selects the best chunks of bodies. It is not safe for concurrent use.
 type PassageBuilder struct {
-	query *Query
-	// weights has an element for each scored term, and prefixScores for each scored prefix.
-	weights      []fieldWeight
-	prefixWeight fieldWeight
+	highlighter *Highlighter
+	weights     queryplan.ChunkWeights
+	// prefixScores has an element for each scored prefix.
 	prefixScores []float64
 	chunkTokens  []textToken
 	// completed has the indexes of the prefixes that the current chunk completes. The other prefixScores are 0.
 	completed []int
 }
 
-// NewPassageBuilder takes the statistics of the search.
-func (q *Query) NewPassageBuilder(statistics Statistics) (*PassageBuilder, error) {
-	if err := q.checkStatistics(&statistics); err != nil {
-		return nil, err
-	}
-	b := &PassageBuilder{query: q, prefixWeight: newPrefixWeight(&q.scheme.Scorer, &statistics).chunk, prefixScores: make([]float64, q.scoredPrefixCount)}
-	for term := range q.scoredCount {
-		b.weights = append(b.weights, q.weighTerm(term, &statistics).chunk)
-	}
-	return b, nil
+// NewPassageBuilder takes the weights of the search.
+func (h *Highlighter) NewPassageBuilder(weights queryplan.ChunkWeights) *PassageBuilder {
+	return &PassageBuilder{highlighter: h, weights: weights, prefixScores: make([]float64, h.ScoredPrefixCount)}
 }
 
 // BuildPassages returns up to count chunks of body that have a term of the query, by descending score, or else its first
 // chunk. It passes the size of each text to reserveBytes before it copies it.
 func (b *PassageBuilder) BuildPassages(
-	body []byte, contentType document.ContentType, count int, budget TextBudget, reserveBytes func(int) error,
+	body []byte, contentType document.ContentType, count int, budget Budget, reserveBytes func(int) error,
 ) ([]*pb.Passage, error) {
-	a := b.query.acquireAnalyzer(budget)
+	a := b.highlighter.acquireAnalyzer(budget)
 	defer a.release()
 	var visible analysis.VisibleText
-	hasMarkup := b.query.scheme.HasMarkup(contentType)
+	hasMarkup := b.highlighter.Scheme.HasMarkup(contentType)
 	if hasMarkup {
 		visible.Extract(body, contentType)
 		body = visible.Text
 	}
-	a.collectTokens(b.query, body, document.PlainText)
+	a.collectTokens(b.highlighter, body, document.PlainText)
 	var passages []*pb.Passage
 	for _, chunk := range b.selectChunks(a, count) {
 		start, end := findChunkBytes(body, &a.field, chunk.Chunk)
@@ -61,7 +57,7 @@ func (b *PassageBuilder) BuildPassages(
 			passage.Start, passage.End = visible.FindSourceRange(start, end)
 		}
 	}
-	return passages, a.checkpointError
+	return passages, a.CheckpointError
 }
 
 type scoredChunk struct {
@@ -77,7 +73,7 @@ func (b *PassageBuilder) selectChunks(a *textAnalyzer, count int) (best []scored
 	}
 	for _, chunk := range a.field.Chunks {
 		tokens := a.tokens[findToken(a.field.Positions[chunk.StartToken]):findToken(a.field.Positions[chunk.EndToken-1]+1)]
-		if a.addWork(positionCost*len(tokens)) != nil {
+		if a.AddWork(workPerChunkToken*len(tokens)) != nil {
 			return nil
 		}
 		score := b.scoreChunk(a, tokens, uint32(chunk.EndToken-chunk.StartToken))
@@ -93,7 +89,7 @@ func (b *PassageBuilder) selectChunks(a *textAnalyzer, count int) (best []scored
 
 // scoreChunk returns the sum of the weights of the terms in tokens, and of the best completion of each prefix.
 func (b *PassageBuilder) scoreChunk(a *textAnalyzer, tokens []textToken, length uint32) (score float64) {
-	q := b.query
+	h := b.highlighter
 	b.chunkTokens = append(b.chunkTokens[:0], tokens...)
 	slices.SortFunc(b.chunkTokens, func(left, right textToken) int {
 		return cmp.Or(cmp.Compare(left.term, right.term), cmp.Compare(left.id, right.id))
@@ -104,12 +100,12 @@ func (b *PassageBuilder) scoreChunk(a *textAnalyzer, tokens []textToken, length 
 		if frequency++; i+1 < len(b.chunkTokens) && b.chunkTokens[i+1].id == token.id {
 			continue
 		}
-		if token.term != noTerm && int(token.term) < q.scoredCount {
-			score += b.weights[token.term].computeWeight(frequency, length)
+		if token.term != queryplan.NoTerm && int(token.term) < h.ScoredCount {
+			score += b.weights.Terms[token.term](frequency, length)
 		}
-		for _, j := range a.findPrefixes(q, a.analyzer.GetTerm(token.id)) {
+		for _, j := range a.findPrefixes(h, a.analyzer.GetTerm(token.id)) {
 			b.completed = append(b.completed, j)
-			b.prefixScores[j] = max(b.prefixScores[j], q.prefixWeights[j]*b.prefixWeight.computeWeight(frequency, length))
+			b.prefixScores[j] = max(b.prefixScores[j], h.PrefixWeights[j]*b.weights.Prefix(frequency, length))
 		}
 		frequency = 0
 	}

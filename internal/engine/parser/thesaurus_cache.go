@@ -1,12 +1,12 @@
-package search
+package parser
 
 import (
 	"context"
 	"crypto/sha256"
-	"sync"
 	"unsafe"
 
 	"github.com/maypok86/otter/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/genswitch/genswitch/internal/base/synonym"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -18,7 +18,7 @@ type ThesaurusCache struct {
 }
 
 type synonymsKey struct {
-	analyzerPool *sync.Pool
+	analyzerHash xxh3.Uint128
 	digest       [sha256.Size]byte
 }
 
@@ -39,7 +39,7 @@ func (c *ThesaurusCache) loadThesaurus(q *Query, value *synonym.Value, compounds
 	}
 	// The loader never fails.
 	var loaded *thesaurus
-	if key := (synonymsKey{q.getAnalyzerPool(), value.GetDigest()}); c == nil {
+	if key := (synonymsKey{q.HashAnalyzer(), value.GetDigest()}); c == nil {
 		loaded, _ = analyzeSets(context.Background(), key)
 	} else {
 		loaded, _ = c.entries.Get(context.Background(), key, otter.LoaderFunc[synonymsKey, *thesaurus](analyzeSets))

@@ -1,4 +1,4 @@
-package search
+package parser
 
 import (
 	"cmp"
@@ -190,7 +190,7 @@ func (q *Query) extractConditions(e *expression) *expression {
 		q.conditions = append(q.conditions, e.buildFilter(false))
 		return nil
 	case e.isNegated || e.operator == orOperator:
-		q.err = apierror.New(apierror.InvalidRequest, "query has the attribute %.80q in an OR or a negated group with words: "+
+		q.Err = apierror.New(apierror.InvalidRequest, "query has the attribute %.80q in an OR or a negated group with words: "+
 			"conditions combine so only with each other, and quotes search for the text", condition.name)
 		return nil
 	}
@@ -208,7 +208,7 @@ func (q *Query) extractConditions(e *expression) *expression {
 // of a filter to itself. The result is nil if there is neither. It returns an *apierror.Error if q has no meaning.
 func (q *Query) ParseFilter(filterJSON []byte, now time.Time) (*attribute.Filter, error) {
 	filter, err := attribute.ParseFilter(filterJSON, now)
-	if err := cmp.Or(q.err, err); err != nil || len(q.conditions) == 0 {
+	if err := cmp.Or(q.Err, err); err != nil || len(q.conditions) == 0 {
 		return filter, err
 	}
 	encoded, err := json.Marshal(joinMembers(q.conditions, false), json.Deterministic(true))
