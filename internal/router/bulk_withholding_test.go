@@ -81,8 +81,10 @@ func TestSenderThatPredatesWithholdingIsRefusedBeforeAnyWrite(t *testing.T) {
 		t.Errorf("the router wrote %v", request)
 		return acknowledgeWrite(request), nil
 	}})
-	const awaitingLine = `{"op":"set_acl","org":"o","id":"d","version":2,"refused_edits":[{"version":2,"content_hash":"1"}]}`
-	f.expectProblem("POST /v1/bulk", strings.NewReader(formatBulkLine("put", 1)+awaitingLine), http.StatusBadRequest, api.WithholdingHeader)
+	for _, fields := range []string{`"refused":true`, `"version":2,"refused_edits":[{"version":2,"content_hash":"1","line_hash":"7"}]`} {
+		body := formatBulkLine("put", 1) + `{"op":"set_acl","org":"o","id":"d",` + fields + "}"
+		f.expectProblem("POST /v1/bulk", strings.NewReader(body), http.StatusBadRequest, api.WithholdingHeader)
+	}
 
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.url+"/v1/bulk", strings.NewReader(formatBulkLine("put", 1)))
 	require.NoError(t, err)

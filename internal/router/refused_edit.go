@@ -67,7 +67,11 @@ type refusedEditList []*pb.RefusedEdit
 
 // UnmarshalJSON accepts an array of api.RefusedEdit.
 func (l *refusedEditList) UnmarshalJSON(text []byte) error {
-	var edits []api.RefusedEdit
+	var edits []struct {
+		api.RefusedEdit
+		// An earlier importer sends this. Its line must be valid, so that errUndeclaredWithholding fails the whole request.
+		LineHash string `json:"line_hash"`
+	}
 	if len(text) > maxRefusedEditListBytes || decodeJSON(text, &edits) != nil {
 		return newInvalidError("refused_edits must be an array of objects with version and content_hash, of at most %d bytes", maxRefusedEditListBytes)
 	}

@@ -14,7 +14,7 @@ var Current = &Support{
 		// 1: repair epochs, awaited versions, cuts, restores and generation UUIDs. Data from before cluster versions
 		// counts as version 1, and can hold log records of the formats 0 to 3.
 		{RecordFormat: 4},
-		// 2: docs/development/versions.md lists its changes.
+		// 2: withheld operations, added fences and query versions.
 		{RecordFormat: 5},
 		// 3: docs/development/versions.md lists its changes.
 		{RecordFormat: 5},
