@@ -77,7 +77,7 @@ func (s *Service) auditPartition(ctx context.Context, r *replica, status changel
 	if len(outvoted) == 0 {
 		return nil
 	}
-	_, err = serveRequest(s, request.PartitionId, func(_ *replica, group *changelog.Group) (*applyResult, error) {
+	_, err = serveRequest(s.host, request.PartitionId, func(_ *replica, group *changelog.Group) (*applyResult, error) {
 		return r.proposeRecord(ctx, group, &pb.Record{OutvotedNodeIds: outvoted}, changelog.ClassUrgent)
 	})
 	return err

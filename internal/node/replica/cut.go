@@ -52,7 +52,7 @@ func (r *replica) applyCut(batch *store.Batch, current *state, record *pb.CutRec
 }
 
 // writeAfterHolds waits before the admission of request, so that a held organization takes no capacity from others.
-func (s *Service) writeAfterHolds(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
+func (s *writeService) writeAfterHolds(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
 	r := s.getReplica(keyspace.PartitionID(request.PartitionId))
 	if r == nil {
 		return nil, newNoReplicaError(request.PartitionId)

@@ -19,7 +19,7 @@ type Redactor struct {
 }
 
 // NewRedactor returns a Redactor that knows no erasure yet.
-func (s *Service) NewRedactor() *Redactor {
+func (s *textService) NewRedactor() *Redactor {
 	return &Redactor{config: s.config, isErased: map[string]bool{}}
 }
 

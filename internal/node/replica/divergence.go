@@ -86,7 +86,7 @@ func (r *replica) needsRegisterDigest() bool {
 }
 
 // requestRegisterDigests appends an empty record to each partition that this node leads, and that has had none since the upgrade.
-func (s *Service) requestRegisterDigests() {
+func (s *writeService) requestRegisterDigests() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	for _, r := range s.getReplicas() {

@@ -6,6 +6,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/query"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -18,13 +19,19 @@ type feedState struct {
 	dependentTimestamp keyspace.Timestamp
 }
 
+// feedService serves the change feed and the snapshots of cuts.
+type feedService struct {
+	*host
+	readLimiter *query.Limiter
+}
+
 // ReadChanges implements pb.DataServer.
-func (s *Service) ReadChanges(ctx context.Context, request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
+func (s *feedService) ReadChanges(ctx context.Context, request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
 	keepsSnapshot := request.SnapshotAction == pb.SnapshotAction_SNAPSHOT_ACTION_KEEP
 	if request.SnapshotAction != pb.SnapshotAction_SNAPSHOT_ACTION_NONE && !keepsSnapshot {
 		return s.readKeptChanges(ctx, request)
 	}
-	return serveRead(ctx, s, request.PartitionId, func(r *replica, current *state) (*pb.ReadChangesResponse, error) {
+	return serveRead(ctx, s.host, request.PartitionId, func(r *replica, current *state) (*pb.ReadChangesResponse, error) {
 		if err := current.closedScopes.CheckRange(current.keys.Intersect(store.GetRequestedKeys(request)), request.OmittedOrgs...); err != nil {
 			return nil, err
 		}
@@ -48,7 +55,7 @@ func (s *Service) ReadChanges(ctx context.Context, request *pb.ReadChangesReques
 	})
 }
 
-func (s *Service) readSnapshotChanges(ctx context.Context, shared *feedSnapshot, request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
+func (s *feedService) readSnapshotChanges(ctx context.Context, shared *feedSnapshot, request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
 	reply := s.readLimiter.NewReply(request.Org)
 	defer reply.ReleaseAfter(ctx)
 	snapshot := *shared.snapshot

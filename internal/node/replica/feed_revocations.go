@@ -86,8 +86,8 @@ func (l *membershipLog) listEntries(afterTimestamp uint64) (entries []membership
 }
 
 // ReadRevocations implements pb.DataServer.
-func (s *Service) ReadRevocations(ctx context.Context, request *pb.ReadRevocationsRequest) (*pb.ReadRevocationsResponse, error) {
-	return serveRead(ctx, s, request.PartitionId, func(r *replica, current *state) (*pb.ReadRevocationsResponse, error) {
+func (s *feedService) ReadRevocations(ctx context.Context, request *pb.ReadRevocationsRequest) (*pb.ReadRevocationsResponse, error) {
+	return serveRead(ctx, s.host, request.PartitionId, func(r *replica, current *state) (*pb.ReadRevocationsResponse, error) {
 		return r.readRevocations(current, request)
 	})
 }

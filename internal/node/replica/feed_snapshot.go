@@ -167,7 +167,7 @@ func (r *replica) takeFeedSnapshot(current *state, id uint64) (*feedSnapshot, er
 
 // readKeptChanges finds the snapshot before the read barrier, so that a replica without it answers at once, and again after
 // the barrier, because an erasure discards it.
-func (s *Service) readKeptChanges(ctx context.Context, request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
+func (s *feedService) readKeptChanges(ctx context.Context, request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
 	if r := s.getReplica(keyspace.PartitionID(request.PartitionId)); r != nil {
 		kept, err := r.feedSnapshots.acquireSnapshot(request)
 		if err != nil {
@@ -181,7 +181,7 @@ func (s *Service) readKeptChanges(ctx context.Context, request *pb.ReadChangesRe
 			return &pb.ReadChangesResponse{}, nil
 		}
 	}
-	return serveRead(ctx, s, request.PartitionId, func(r *replica, _ *state) (*pb.ReadChangesResponse, error) {
+	return serveRead(ctx, s.host, request.PartitionId, func(r *replica, _ *state) (*pb.ReadChangesResponse, error) {
 		kept, err := r.feedSnapshots.acquireSnapshot(request)
 		if err != nil {
 			return nil, err
@@ -210,7 +210,7 @@ func (f *feedSnapshot) appendRevocations(request *pb.ReadChangesRequest, respons
 }
 
 // runFeedSnapshotExpiry is separate from runSweeper, whose writes block on a full disk.
-func (s *Service) runFeedSnapshotExpiry() {
+func (s *feedService) runFeedSnapshotExpiry() {
 	for {
 		select {
 		case <-s.stop:

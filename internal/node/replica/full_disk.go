@@ -36,7 +36,7 @@ var errCallEveryPeer = errors.New("the calls of the other peers must continue")
 
 // FollowRemovalsWhileFull frees the files of dropped generations and erased organizations while a replica receives no
 // records, until ctx ends. It passes the size of the freed ballast to reserveSpace, and must return before Close is called.
-func (s *Service) FollowRemovalsWhileFull(ctx context.Context, reserveSpace func(byteCount uint64)) {
+func (s *writeService) FollowRemovalsWhileFull(ctx context.Context, reserveSpace func(byteCount uint64)) {
 	var fullSinceTimes map[stalledReplica]time.Time
 	ballast := s.config.newBallast()
 	updateBallast := func(hasErasedData bool) {
@@ -82,7 +82,7 @@ func (s *Service) FollowRemovalsWhileFull(ctx context.Context, reserveSpace func
 }
 
 // announceFailedErasures calls PrepareErasure on all voters of each partition whose erasure has failed here. The client's retry repeats a lost call.
-func (s *Service) announceFailedErasures(ctx context.Context, current *clustermap.Map) {
+func (s *writeService) announceFailedErasures(ctx context.Context, current *clustermap.Map) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for _, r := range s.getReplicas() {
@@ -103,7 +103,7 @@ func (s *Service) announceFailedErasures(ctx context.Context, current *clusterma
 }
 
 // PrepareErasure implements pb.PeerStoreServer.
-func (s *Service) PrepareErasure(context.Context, *pb.PrepareErasureRequest) (*pb.PrepareErasureResponse, error) {
+func (s *writeService) PrepareErasure(context.Context, *pb.PrepareErasureRequest) (*pb.PrepareErasureResponse, error) {
 	s.isErasureWaiting.Store(true)
 	return &pb.PrepareErasureResponse{}, nil
 }

@@ -21,7 +21,7 @@ func (s *Service) InspectPartitions() map[uint32]*pb.InspectedPartition {
 // ListOrgNames returns the organizations in the local replica of a partition. It passes no read
 // barrier, so it works without a majority or on a diverged replica, and can be out of date.
 func (s *Service) ListOrgNames(partition uint32) (names []string, err error) {
-	_, err = serveRequest(s, partition, func(r *replica, _ *changelog.Group) (*state, error) {
+	_, err = serveRequest(s.host, partition, func(r *replica, _ *changelog.Group) (*state, error) {
 		current := r.state.Load()
 		if current == nil {
 			return r.getState()

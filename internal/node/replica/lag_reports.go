@@ -83,8 +83,8 @@ func getMaxLag(report *pb.IndexingLagReport) time.Duration {
 }
 
 // ReportIndexingLag implements pb.PeerStoreServer.
-func (s *Service) ReportIndexingLag(_ context.Context, report *pb.IndexingLagReport) (*pb.IndexingLagReceipt, error) {
-	return serveRequest(s, report.PartitionId, func(r *replica, _ *changelog.Group) (*pb.IndexingLagReceipt, error) {
+func (s *writeService) ReportIndexingLag(_ context.Context, report *pb.IndexingLagReport) (*pb.IndexingLagReceipt, error) {
+	return serveRequest(s.host, report.PartitionId, func(r *replica, _ *changelog.Group) (*pb.IndexingLagReceipt, error) {
 		if r.lags.addReport(report, time.Now()); report.NeedsBulkPacing {
 			s.config.Pressure.ReportRemoteSearches(report.AreSearchesDelayed)
 		}
@@ -92,7 +92,7 @@ func (s *Service) ReportIndexingLag(_ context.Context, report *pb.IndexingLagRep
 	})
 }
 
-func (s *Service) runLagReports() {
+func (s *writeService) runLagReports() {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	for {

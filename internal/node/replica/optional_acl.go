@@ -12,14 +12,14 @@ import (
 
 // findOmittedACLs returns those of request.OptionalIndexes that need not be written. These are the ACLs of refused puts, most of
 // which are for new documents or repeat their lists. Writing them all would move an overload into the class of permission changes.
-func (s *Service) findOmittedACLs(ctx context.Context, request *pb.WriteRequest) ([]uint32, error) {
+func (s *writeService) findOmittedACLs(ctx context.Context, request *pb.WriteRequest) ([]uint32, error) {
 	if len(request.OptionalIndexes) == 0 {
 		return nil, nil
 	}
 	if group := s.config.GetGroup(changelog.GroupID(request.PartitionId)); group == nil || !group.GetStatus().IsLeader {
 		return nil, nil // The proposal fails, and names the leader.
 	}
-	omitted, err := serveRead(ctx, s, request.PartitionId, func(_ *replica, current *state) (*[]uint32, error) {
+	omitted, err := serveRead(ctx, s.host, request.PartitionId, func(_ *replica, current *state) (*[]uint32, error) {
 		ticket, err := s.limiter.aclLookups.Acquire(ctx, request.Operations[0].Org, int64(request.SizeVT()))
 		if err != nil {
 			return nil, err
@@ -34,7 +34,7 @@ func (s *Service) findOmittedACLs(ctx context.Context, request *pb.WriteRequest)
 	return *omitted, nil
 }
 
-func (s *Service) selectOmittedACLs(current *state, request *pb.WriteRequest) (omitted []uint32, err error) {
+func (s *writeService) selectOmittedACLs(current *state, request *pb.WriteRequest) (omitted []uint32, err error) {
 	// The store does not show the earlier operations of the record yet.
 	writtenKeys := map[keyspace.Key]bool{}
 	for index, operation := range request.Operations {
@@ -54,7 +54,7 @@ func (s *Service) selectOmittedACLs(current *state, request *pb.WriteRequest) (o
 }
 
 // mayChangeAccess is false only if the same users can read the document before and after the SET_ACL operation.
-func (s *Service) mayChangeAccess(operation *pb.Operation) (bool, error) {
+func (s *writeService) mayChangeAccess(operation *pb.Operation) (bool, error) {
 	document, err := s.store.GetDocument(operation.Org, operation.Id)
 	switch {
 	case err == nil && operation.IsWithheld:

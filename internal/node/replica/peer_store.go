@@ -98,8 +98,11 @@ func (c *Config) listTextHolders(partition *clustermap.Partition) []clustermap.N
 	})
 }
 
+// textService implements pb.PeerStoreServer, and offers the texts of a replica that is deleted to the other replicas.
+type textService struct{ *host }
+
 // ReadStoredText implements pb.PeerStoreServer.
-func (s *Service) ReadStoredText(_ context.Context, request *pb.ReadStoredTextRequest) (*pb.ReadStoredTextResponse, error) {
+func (s *textService) ReadStoredText(_ context.Context, request *pb.ReadStoredTextRequest) (*pb.ReadStoredTextResponse, error) {
 	response := &pb.ReadStoredTextResponse{}
 	return response, s.useStore(func() (err error) {
 		// Any other error, such as EIO, may hide an intact copy.
@@ -111,7 +114,7 @@ func (s *Service) ReadStoredText(_ context.Context, request *pb.ReadStoredTextRe
 }
 
 // ListErasures implements pb.PeerStoreServer.
-func (s *Service) ListErasures(_ context.Context, keys *pb.KeyRange) (*pb.ErasureList, error) {
+func (s *textService) ListErasures(_ context.Context, keys *pb.KeyRange) (*pb.ErasureList, error) {
 	response := &pb.ErasureList{}
 	return response, s.useStore(func() (err error) {
 		response.Erasures, err = s.store.ListErasures(keyspace.DecodeRange(keys))
@@ -120,7 +123,7 @@ func (s *Service) ListErasures(_ context.Context, keys *pb.KeyRange) (*pb.Erasur
 }
 
 // useStore is serveRequest for a request that names no partition, since its sender may have missed a split.
-func (s *Service) useStore(use func() error) error {
+func (s *textService) useStore(use func() error) error {
 	if !s.addStoreUser() {
 		return apierror.New(apierror.ReplicaNotReady, "the node is stopping")
 	}

@@ -66,7 +66,7 @@ func (d *registerDigest) addRegister(fields ...uint64) {
 
 // AuditReplica implements pb.PeerStoreServer. Unlike Verify, it takes no turn of the indexer's scheduler, so no gate waits for it.
 func (s *Service) AuditReplica(ctx context.Context, request *pb.AuditReplicaRequest) (*pb.AuditReplicaResponse, error) {
-	return serveRequest(s, request.PartitionId, func(r *replica, _ *changelog.Group) (*pb.AuditReplicaResponse, error) {
+	return serveRequest(s.host, request.PartitionId, func(r *replica, _ *changelog.Group) (*pb.AuditReplicaResponse, error) {
 		timestamp := keyspace.Timestamp(request.Timestamp)
 		generations := r.waitForReadyGenerations(ctx, timestamp)
 		captured := r.checkpoints.takeCheckpoint(request.VerificationId, timestamp)

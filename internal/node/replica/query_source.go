@@ -24,7 +24,7 @@ func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, t
 	if len(reads) == 0 {
 		return nil
 	}
-	_, err := serveRequest(s, reads[0].PartitionId, func(*replica, *changelog.Group) (*struct{}, error) {
+	_, err := serveRequest(s.host, reads[0].PartitionId, func(*replica, *changelog.Group) (*struct{}, error) {
 		replicas, barriers := make([]query.Replica, len(reads)), make([]*changelog.Group, 0, len(reads))
 		groups := make([]*changelog.Group, len(reads))
 		for i, read := range reads {

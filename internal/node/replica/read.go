@@ -7,17 +7,24 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/query"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
+// readService serves the reads of documents, permissions, synonyms and registers.
+type readService struct {
+	*host
+	readLimiter *query.Limiter
+}
+
 // GetDocument implements pb.DataServer.
-func (s *Service) GetDocument(ctx context.Context, request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
-	return serveOrgRead(ctx, s, request.PartitionId, request.Org, func(r *replica, _ *state) (*pb.GetDocumentResponse, error) {
+func (s *readService) GetDocument(ctx context.Context, request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
+	return serveOrgRead(ctx, s.host, request.PartitionId, request.Org, func(r *replica, _ *state) (*pb.GetDocumentResponse, error) {
 		return s.answerDocumentRead(ctx, r, request)
 	})
 }
 
-func (s *Service) answerDocumentRead(ctx context.Context, r *replica, request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
+func (s *readService) answerDocumentRead(ctx context.Context, r *replica, request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
 	found, err := r.readDocument(request)
 	if err != nil || !found.IsLive() || found.IsContentClosed() {
 		return &pb.GetDocumentResponse{}, err
@@ -39,7 +46,7 @@ func (s *Service) answerDocumentRead(ctx context.Context, r *replica, request *p
 }
 
 // reserveReply charges org for byteCount until the reply to the call of ctx is written, or fails with Overloaded.
-func (s *Service) reserveReply(ctx context.Context, org string, byteCount int) error {
+func (s *readService) reserveReply(ctx context.Context, org string, byteCount int) error {
 	reply := s.readLimiter.NewReply(org)
 	defer reply.ReleaseAfter(ctx)
 	return reply.GrowTo(ctx, int64(byteCount))
@@ -78,7 +85,7 @@ func (r *replica) readDocument(request *pb.GetDocumentRequest) (read documentRea
 }
 
 // isVisible uses request.Principals if they are given, and otherwise the memberships of the home partition.
-func (s *Service) isVisible(ctx context.Context, request *pb.GetDocumentRequest, read *documentRead) (isVisible bool, err error) {
+func (s *readService) isVisible(ctx context.Context, request *pb.GetDocumentRequest, read *documentRead) (isVisible bool, err error) {
 	switch {
 	case request.User == "" && request.Principals == nil:
 		return true, nil
@@ -94,8 +101,8 @@ func (s *Service) isVisible(ctx context.Context, request *pb.GetDocumentRequest,
 }
 
 // ResolveUser implements pb.DataServer.
-func (s *Service) ResolveUser(ctx context.Context, request *pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
-	return serveOrgRead(ctx, s, request.PartitionId, request.Org, func(r *replica, current *state) (*pb.ResolveUserResponse, error) {
+func (s *readService) ResolveUser(ctx context.Context, request *pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
+	return serveOrgRead(ctx, s.host, request.PartitionId, request.Org, func(r *replica, current *state) (*pb.ResolveUserResponse, error) {
 		if err := current.checkKey(keyspace.GetHomeKey(request.Org)); err != nil {
 			return nil, err
 		}
@@ -109,8 +116,8 @@ func (s *Service) ResolveUser(ctx context.Context, request *pb.ResolveUserReques
 }
 
 // GetErasure implements pb.DataServer.
-func (s *Service) GetErasure(ctx context.Context, request *pb.GetErasureRequest) (*pb.GetErasureResponse, error) {
-	return serveRead(ctx, s, request.PartitionId, func(_ *replica, current *state) (*pb.GetErasureResponse, error) {
+func (s *readService) GetErasure(ctx context.Context, request *pb.GetErasureRequest) (*pb.GetErasureResponse, error) {
+	return serveRead(ctx, s.host, request.PartitionId, func(_ *replica, current *state) (*pb.GetErasureResponse, error) {
 		org := current.catalog.GetOrg(request.Org)
 		return &pb.GetErasureResponse{IsErased: org != nil && org.IsErased()}, current.checkKey(keyspace.GetHomeKey(request.Org))
 	})

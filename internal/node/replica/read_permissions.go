@@ -10,8 +10,8 @@ import (
 )
 
 // GetACL implements pb.DataServer.
-func (s *Service) GetACL(ctx context.Context, request *pb.GetACLRequest) (*pb.GetACLResponse, error) {
-	return serveStoreRead(ctx, s, request.PartitionId, request.Org, keyspace.GetDocumentKey(request.Org, request.Id), func() (*pb.GetACLResponse, error) {
+func (s *readService) GetACL(ctx context.Context, request *pb.GetACLRequest) (*pb.GetACLResponse, error) {
+	return serveStoreRead(ctx, s.host, request.PartitionId, request.Org, keyspace.GetDocumentKey(request.Org, request.Id), func() (*pb.GetACLResponse, error) {
 		document, err := s.store.GetDocument(request.Org, request.Id)
 		if err := cmp.Or(err, s.reserveReply(ctx, request.Org, document.GetACLBytes())); err != nil {
 			return nil, err
@@ -25,8 +25,8 @@ func (s *Service) GetACL(ctx context.Context, request *pb.GetACLRequest) (*pb.Ge
 }
 
 // ListMembers implements pb.DataServer.
-func (s *Service) ListMembers(ctx context.Context, request *pb.ListMembersRequest) (*pb.ListMembersResponse, error) {
-	return serveStoreRead(ctx, s, request.PartitionId, request.Org, keyspace.GetHomeKey(request.Org), func() (*pb.ListMembersResponse, error) {
+func (s *readService) ListMembers(ctx context.Context, request *pb.ListMembersRequest) (*pb.ListMembersResponse, error) {
+	return serveStoreRead(ctx, s.host, request.PartitionId, request.Org, keyspace.GetHomeKey(request.Org), func() (*pb.ListMembersResponse, error) {
 		response, err := s.store.ListMembers(request)
 		return response, cmp.Or(err, s.reserveReply(ctx, request.Org, response.SizeVT()))
 	})
@@ -35,7 +35,7 @@ func (s *Service) ListMembers(ctx context.Context, request *pb.ListMembersReques
 // serveStoreRead is serveRead for a read of the store at key that does not block apply. It fails if a snapshot
 // or a removal has begun to replace the partition meanwhile.
 func serveStoreRead[Response any](
-	ctx context.Context, s *Service, partition uint32, org string, key keyspace.Key, read func() (*Response, error),
+	ctx context.Context, s *host, partition uint32, org string, key keyspace.Key, read func() (*Response, error),
 ) (*Response, error) {
 	return serveOrgRead(ctx, s, partition, org, func(r *replica, current *state) (*Response, error) {
 		if err := current.checkKey(key); err != nil {

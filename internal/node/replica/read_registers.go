@@ -34,10 +34,10 @@ func describeMembership(membership store.Membership) *pb.RegisterStatus {
 }
 
 // GetRegister implements pb.DataServer.
-func (s *Service) GetRegister(ctx context.Context, request *pb.GetRegisterRequest) (*pb.RegisterStatus, error) {
+func (s *readService) GetRegister(ctx context.Context, request *pb.GetRegisterRequest) (*pb.RegisterStatus, error) {
 	org, name := request.Org, request.Name
 	key := keyspace.GetOperationKey(&pb.Operation{Org: org, Id: name.GetId(), Principal: name.GetPrincipal()})
-	return serveStoreRead(ctx, s, request.PartitionId, org, key, func() (*pb.RegisterStatus, error) {
+	return serveStoreRead(ctx, s.host, request.PartitionId, org, key, func() (*pb.RegisterStatus, error) {
 		if name.GetKind() == api.RegisterMembership {
 			membership, err := s.store.GetMembership(org, name.Id, name.Principal)
 			if s.store.IsErased(org, key) {
@@ -54,10 +54,10 @@ func (s *Service) GetRegister(ctx context.Context, request *pb.GetRegisterReques
 }
 
 // ListRepairs implements pb.DataServer. It scans the organization's rows, since an index would cost every write.
-func (s *Service) ListRepairs(ctx context.Context, request *pb.ListRepairsRequest) (*pb.ListRepairsResponse, error) {
+func (s *readService) ListRepairs(ctx context.Context, request *pb.ListRepairsRequest) (*pb.ListRepairsResponse, error) {
 	keys := keyspace.DecodeRange(request.Range)
 	// A split takes only the end of a partition's range.
-	return serveStoreRead(ctx, s, request.PartitionId, request.Org, keys.Last, func() (*pb.ListRepairsResponse, error) {
+	return serveStoreRead(ctx, s.host, request.PartitionId, request.Org, keys.Last, func() (*pb.ListRepairsResponse, error) {
 		response := &pb.ListRepairsResponse{}
 		addStatus := func(status *pb.RegisterStatus) {
 			if len(response.Registers) < int(request.Limit) {

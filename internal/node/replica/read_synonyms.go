@@ -9,8 +9,8 @@ import (
 )
 
 // GetSynonyms implements pb.DataServer.
-func (s *Service) GetSynonyms(ctx context.Context, request *pb.GetSynonymsRequest) (*pb.GetSynonymsResponse, error) {
-	return serveOrgRead(ctx, s, request.PartitionId, request.Org, func(_ *replica, current *state) (*pb.GetSynonymsResponse, error) {
+func (s *readService) GetSynonyms(ctx context.Context, request *pb.GetSynonymsRequest) (*pb.GetSynonymsResponse, error) {
+	return serveOrgRead(ctx, s.host, request.PartitionId, request.Org, func(_ *replica, current *state) (*pb.GetSynonymsResponse, error) {
 		response := &pb.GetSynonymsResponse{}
 		if synonyms := current.catalog.GetView(request.Org).Synonyms; synonyms != nil {
 			response.Version, response.Sets = synonyms.Version, synonyms.Encoded

@@ -32,7 +32,7 @@ func (r *replica) DialNode(node generation.NodeID) (pb.SegmentsClient, error) {
 	return pb.NewSegmentsClient(connection), err
 }
 
-// SegmentProtocol names the download service that Service.SendSegments answers.
+// SegmentProtocol names the download service that SendSegments answers.
 const SegmentProtocol = "segments"
 
 // Download implements generation.Peers.
@@ -47,7 +47,7 @@ func (r *replica) Download(ctx context.Context, node generation.NodeID, request 
 }
 
 // serveGeneration runs handle on a generation of a local replica, without a read barrier.
-func serveGeneration[Response any](s *Service, partition uint32, id uint64, uuid []byte, handle func(*generation.Index) (*Response, error)) (*Response, error) {
+func serveGeneration[Response any](s *host, partition uint32, id uint64, uuid []byte, handle func(*generation.Index) (*Response, error)) (*Response, error) {
 	return serveRequest(s, partition, func(r *replica, _ *changelog.Group) (*Response, error) {
 		// The lock waits for a record that is creating the generation.
 		r.applyMutex.RLock()
@@ -63,25 +63,28 @@ func serveGeneration[Response any](s *Service, partition uint32, id uint64, uuid
 	})
 }
 
+// segmentService implements pb.SegmentsServer, and sends segment files to other replicas.
+type segmentService struct{ *host }
+
 // ClaimUnit implements pb.SegmentsServer.
-func (s *Service) ClaimUnit(_ context.Context, request *pb.ClaimUnitRequest) (*pb.ClaimUnitResponse, error) {
-	return serveGeneration(s, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Index) (*pb.ClaimUnitResponse, error) {
+func (s *segmentService) ClaimUnit(_ context.Context, request *pb.ClaimUnitRequest) (*pb.ClaimUnitResponse, error) {
+	return serveGeneration(s.host, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Index) (*pb.ClaimUnitResponse, error) {
 		return g.GetScan().ClaimUnit(request), nil
 	})
 }
 
 // ListUnits implements pb.SegmentsServer.
-func (s *Service) ListUnits(_ context.Context, request *pb.ListUnitsRequest) (*pb.ListUnitsResponse, error) {
-	return serveGeneration(s, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Index) (*pb.ListUnitsResponse, error) {
+func (s *segmentService) ListUnits(_ context.Context, request *pb.ListUnitsRequest) (*pb.ListUnitsResponse, error) {
+	return serveGeneration(s.host, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Index) (*pb.ListUnitsResponse, error) {
 		return g.GetScan().ListUnits(), nil
 	})
 }
 
 // GetUnsyncedIndexBytes is generation.Indexer.GetUnsyncedBytes.
-func (s *Service) GetUnsyncedIndexBytes() int64 { return s.indexer.GetUnsyncedBytes() }
+func (s *segmentService) GetUnsyncedIndexBytes() int64 { return s.indexer.GetUnsyncedBytes() }
 
 // EstimateBuild implements pb.SegmentsServer.
-func (s *Service) EstimateBuild(ctx context.Context, request *pb.EstimateBuildRequest) (*pb.NodeEstimate, error) {
+func (s *segmentService) EstimateBuild(ctx context.Context, request *pb.EstimateBuildRequest) (*pb.NodeEstimate, error) {
 	if !s.addStoreUser() {
 		return nil, apierror.New(apierror.ReplicaNotReady, "the node is stopping")
 	}
@@ -98,12 +101,12 @@ func (s *Service) EstimateBuild(ctx context.Context, request *pb.EstimateBuildRe
 }
 
 // SendSegments is the transport.DownloadHandler of SegmentProtocol.
-func (s *Service) SendSegments(ctx context.Context, encoded []byte, response io.Writer) error {
+func (s *segmentService) SendSegments(ctx context.Context, encoded []byte, response io.Writer) error {
 	request := &pb.CopySegmentsRequest{}
 	if err := request.UnmarshalVT(encoded); err != nil {
 		return err
 	}
-	_, err := serveGeneration(s, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Index) (*struct{}, error) {
+	_, err := serveGeneration(s.host, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Index) (*struct{}, error) {
 		return nil, g.SendSegments(ctx, request, response)
 	})
 	return err

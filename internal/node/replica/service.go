@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -69,20 +67,25 @@ type Config struct {
 }
 
 // Service serves the requests for the replicas of one node. It is above the change log, and no state machine refers to it.
+// Each embedded service has one job, and reaches another only through a field.
 type Service struct {
+	unimplementedServers
+	*host
+	*writeService
+	*restoreService
+	*readService
+	*feedService
+	*textService
+	*segmentService
+	readLimiter                        *query.Limiter
+	passedAuditCount, failedAuditCount atomic.Uint64
+}
+
+// unimplementedServers has its methods one level deeper in Service than the embedded services, which therefore take precedence.
+type unimplementedServers struct {
 	pb.UnimplementedDataServer
 	pb.UnimplementedPeerStoreServer
 	pb.UnimplementedSegmentsServer
-	registry
-	limiter     *requestLimiter
-	readLimiter *query.Limiter
-	// isErasureWaiting means that a record of an erasure may lack space in the log. FollowRemovalsWhileFull clears it.
-	isErasureWaiting                   atomic.Bool
-	passedAuditCount, failedAuditCount atomic.Uint64
-
-	// storeUsers counts the requests and goroutines that Close must wait for.
-	storeUsers sync.WaitGroup
-	stop       chan struct{}
 }
 
 // IsCorruption reports whether err means that the node's stored data is damaged.
@@ -107,10 +110,12 @@ func Open(config Config) (*Service, error) {
 	if err != nil {
 		return nil, errors.Join(err, documents.Close())
 	}
+	shared := &host{registry: registry{config: config, store: documents, indexer: indexer, replicas: map[keyspace.PartitionID]*replica{}}, stop: make(chan struct{})}
+	writes := &writeService{host: shared, limiter: newRequestLimiter(config.Pressure)}
+	readLimiter := query.NewLimiter(max(2, pressure.GetCoreCount()), config.Pressure.IsPaging)
 	s := &Service{
-		registry: registry{config: config, store: documents, indexer: indexer, replicas: map[keyspace.PartitionID]*replica{}},
-		limiter:  newRequestLimiter(config.Pressure), stop: make(chan struct{}),
-		readLimiter: query.NewLimiter(max(2, pressure.GetCoreCount()), config.Pressure.IsPaging),
+		host: shared, writeService: writes, restoreService: &restoreService{shared, writes}, textService: &textService{shared}, segmentService: &segmentService{shared},
+		readService: &readService{shared, readLimiter}, feedService: &feedService{shared, readLimiter}, readLimiter: readLimiter,
 	}
 	documents.ObserveRelocations(s.setTextHints)
 	s.storeUsers.Go(s.runSweeper)
@@ -155,71 +160,6 @@ func (s *Service) Close() error {
 	close(s.stop)
 	s.storeUsers.Wait()
 	return s.closeAll()
-}
-
-// addStoreUser returns false after Close. Otherwise storeUsers.Done must follow.
-func (s *Service) addStoreUser() bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if !s.isClosed {
-		s.storeUsers.Add(1)
-	}
-	return !s.isClosed
-}
-
-// serveRequest runs handle on the replica of a partition, while the store stays open.
-func serveRequest[Response any](s *Service, partition uint32, handle func(*replica, *changelog.Group) (*Response, error)) (*Response, error) {
-	group := s.config.GetGroup(changelog.GroupID(partition))
-	r := s.getReplica(keyspace.PartitionID(partition))
-	if r == nil || group == nil || !s.addStoreUser() {
-		return nil, newNoReplicaError(partition)
-	}
-	defer s.storeUsers.Done()
-	response, err := handle(r, group)
-	if err == nil {
-		return response, nil
-	}
-	if IsCorruption(err) {
-		s.config.OnFatalError(err)
-	} else if errors.Is(err, store.ErrACLNotFound) {
-		err = apierror.New(apierror.ReplicaNotReady, "%v", err)
-	}
-	return nil, apierror.Convert(err)
-}
-
-// serveRead runs handle after the read barrier: state reflects every write that was acknowledged
-// before the request arrived.
-func serveRead[Response any](ctx context.Context, s *Service, partition uint32, handle func(*replica, *state) (*Response, error)) (*Response, error) {
-	return serveRequest(s, partition, func(r *replica, group *changelog.Group) (*Response, error) {
-		var barrierIndex uint64
-		if err := s.waitForReadBarriers(ctx, []*changelog.Group{group}, func(passed changelog.PassedBarrier) { barrierIndex = passed.AppliedIndex }); err != nil {
-			return nil, err
-		}
-		response, err := readWithinRange(r, func(current *state) (*Response, error) { return handle(r, current) })
-		return response, r.confirmRead(ctx, group, max(barrierIndex, r.visibleIndex.Load()), err)
-	})
-}
-
-// confirmRead follows a read, which may have seen records up to index, beyond its barrier. An error such as a missing
-// document or a wrong range reflects those too, so it returns readErr only once they are confirmed.
-func (r *replica) confirmRead(ctx context.Context, group *changelog.Group, index uint64, readErr error) error {
-	if fault.IsInjected(fault.SkipReadBarrier) || IsCorruption(readErr) || apierror.HasCode(readErr, apierror.Overloaded) || apierror.HasCode(readErr, apierror.ReplicaNotReady) {
-		return readErr
-	}
-	return cmp.Or(group.ConfirmState(ctx, index), checkRecoveryConfiguration(r.state.Load(), group.GetRecoveryNumber()), r.checkToken(ctx), readErr)
-}
-
-func (s *Service) waitForReadBarriers(ctx context.Context, groups []*changelog.Group, onPassed func(changelog.PassedBarrier)) error {
-	if len(groups) == 0 || fault.IsInjected(fault.SkipReadBarrier) {
-		return nil
-	}
-	wait := s.config.Pressure.StartWait()
-	defer wait.End()
-	return changelog.WaitForReadBarriers(ctx, groups, onPassed)
-}
-
-func newNoReplicaError(partition uint32) error {
-	return apierror.New(apierror.ReplicaNotReady, "the node has no replica of partition %d", partition)
 }
 
 // GetStatus implements pb.DataServer.

@@ -73,14 +73,14 @@ func TestReadConfirmsTheRecordsThatWereAppliedAfterItsBarrier(t *testing.T) {
 			})
 		},
 		"read that ends in an error": func(ctx context.Context, onRead func()) error {
-			_, err := serveRead(ctx, n.Service, uint32(r.id), func(*replica, *state) (*state, error) {
+			_, err := serveRead(ctx, n.host, uint32(r.id), func(*replica, *state) (*state, error) {
 				onRead()
 				return nil, apierror.New(apierror.NotFound, "the document is deleted")
 			})
 			return err
 		},
 		"other read": func(ctx context.Context, onRead func()) error {
-			_, err := serveRead(ctx, n.Service, uint32(r.id), func(_ *replica, current *state) (*state, error) {
+			_, err := serveRead(ctx, n.host, uint32(r.id), func(_ *replica, current *state) (*state, error) {
 				onRead()
 				return current, nil
 			})

@@ -11,7 +11,7 @@ import (
 
 // SplitPartition implements pb.DataServer.
 func (s *Service) SplitPartition(ctx context.Context, request *pb.SplitPartitionRequest) (*pb.SplitList, error) {
-	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.SplitList, error) {
+	return serveRequest(s.host, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.SplitList, error) {
 		isDetached := request.IsRecovery && group.IsDetached()
 		// The barrier keeps a replica that is behind from judging the range.
 		if err := group.WaitForReadBarrier(ctx); err != nil && !isDetached {
@@ -57,7 +57,7 @@ func (s *Service) SplitPartition(ctx context.Context, request *pb.SplitPartition
 
 // ListSplits implements pb.DataServer.
 func (s *Service) ListSplits(ctx context.Context, request *pb.ListSplitsRequest) (*pb.SplitList, error) {
-	return serveRead(ctx, s, request.PartitionId, func(_ *replica, current *state) (*pb.SplitList, error) {
+	return serveRead(ctx, s.host, request.PartitionId, func(_ *replica, current *state) (*pb.SplitList, error) {
 		return &pb.SplitList{Splits: current.splits}, nil
 	})
 }

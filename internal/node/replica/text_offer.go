@@ -26,7 +26,7 @@ const (
 type unreadableTextsByNode map[changelog.NodeID][][]byte
 
 // OfferReplicaTexts implements changelog.Config.PrepareRemoval.
-func (s *Service) OfferReplicaTexts(ctx context.Context, id changelog.GroupID) {
+func (s *textService) OfferReplicaTexts(ctx context.Context, id changelog.GroupID) {
 	r, current := s.getReplica(keyspace.PartitionID(id)), s.config.GetMap()
 	if r == nil || current == nil {
 		return
@@ -45,7 +45,7 @@ func (s *Service) OfferReplicaTexts(ctx context.Context, id changelog.GroupID) {
 }
 
 // OfferDiscardedTexts precedes the deletion of directories, each the Config.Directory of an earlier identity. No Redactor may use them meanwhile.
-func (s *Service) OfferDiscardedTexts(ctx context.Context, directories []string) {
+func (s *textService) OfferDiscardedTexts(ctx context.Context, directories []string) {
 	ctx, cancel := context.WithTimeout(ctx, textOfferTimeout)
 	defer cancel()
 	unreadable := s.config.fetchUnreadableTexts(ctx, s.config.GetMap().Nodes, keyspace.FullRange)
@@ -125,7 +125,7 @@ func (c *Config) sendTextsToNode(ctx context.Context, source store.TextSource, i
 }
 
 // ListUnreadableTexts implements pb.PeerStoreServer.
-func (s *Service) ListUnreadableTexts(_ context.Context, keys *pb.KeyRange) (*pb.TextKeyList, error) {
+func (s *textService) ListUnreadableTexts(_ context.Context, keys *pb.KeyRange) (*pb.TextKeyList, error) {
 	response := &pb.TextKeyList{}
 	return response, s.useStore(func() (err error) {
 		response.Keys, err = s.store.ListUnreadableTexts(keyspace.DecodeRange(keys))
@@ -134,6 +134,6 @@ func (s *Service) ListUnreadableTexts(_ context.Context, keys *pb.KeyRange) (*pb
 }
 
 // RepairTexts implements pb.PeerStoreServer.
-func (s *Service) RepairTexts(_ context.Context, request *pb.RepairTextsRequest) (*pb.RepairTextsResponse, error) {
+func (s *textService) RepairTexts(_ context.Context, request *pb.RepairTextsRequest) (*pb.RepairTextsResponse, error) {
 	return &pb.RepairTextsResponse{}, s.useStore(func() error { return s.store.RepairTexts(request.Texts) })
 }
