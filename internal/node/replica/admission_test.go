@@ -120,11 +120,11 @@ func TestUserWithManyGroupsIsResolvedOnlyInASlot(t *testing.T) {
 	}
 	n.applyRecord(r, record)
 	// An organization gets one slot of two cores.
-	n.readLimiter = query.NewLimiter(2, isNeverPaging)
-	server := query.NewServer(query.Config{Source: n, Limiter: n.readLimiter, Metrics: query.NewMetrics(nil), IsPaging: isNeverPaging})
+	n.readService.readLimiter = query.NewLimiter(2, isNeverPaging)
+	server := query.NewServer(query.Config{Source: n, Limiter: n.readService.readLimiter, Metrics: query.NewMetrics(nil), IsPaging: isNeverPaging})
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.NoError(t, n.readLimiter.RunResolution(t.Context(), r.state.Load().catalog.GetView(splitOrg), splitOrg, "many", func() {
+	require.NoError(t, n.readService.readLimiter.RunResolution(t.Context(), r.state.Load().catalog.GetView(splitOrg), splitOrg, "many", func() {
 		for user, isRefused := range map[string]bool{"many": true, "few": false} {
 			_, err := server.FetchTexts(canceled, &pb.FetchTextsRequest{
 				Search: &pb.SearchRequest{Org: splitOrg, GenerationId: 1}, Partitions: []*pb.TextRead{{PartitionId: 1, User: user}},

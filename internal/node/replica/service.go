@@ -77,7 +77,6 @@ type Service struct {
 	*feedService
 	*textService
 	*segmentService
-	readLimiter                        *query.Limiter
 	passedAuditCount, failedAuditCount atomic.Uint64
 }
 
@@ -115,7 +114,7 @@ func Open(config Config) (*Service, error) {
 	readLimiter := query.NewLimiter(max(2, pressure.GetCoreCount()), config.Pressure.IsPaging)
 	s := &Service{
 		host: shared, writeService: writes, restoreService: &restoreService{shared, writes}, textService: &textService{shared}, segmentService: &segmentService{shared},
-		readService: &readService{shared, readLimiter}, feedService: &feedService{shared, readLimiter}, readLimiter: readLimiter,
+		readService: &readService{shared, readLimiter}, feedService: &feedService{shared, readLimiter},
 	}
 	documents.ObserveRelocations(s.setTextHints)
 	s.storeUsers.Go(s.runSweeper)
