@@ -1,5 +1,6 @@
 """A tmpfs for the data directory of one node of a cluster."""
 import contextlib
+import errno
 import os
 import shutil
 import signal
@@ -8,6 +9,8 @@ import time
 from collections.abc import Iterator
 
 from local_cluster import Cluster, Process
+
+FILL_MARGIN_BYTES = 4 << 20
 
 
 @contextlib.contextmanager
@@ -29,5 +32,13 @@ def move_node_to_tmpfs(cluster: Cluster, node: Process) -> Iterator[str]:
 
 
 def use_free_space(mount_point: str, remaining_bytes: int = 0) -> None:
-    with open(f"{mount_point}/filler", "ab") as filler_file, contextlib.suppress(OSError):  # No byte is free, or the node has just used one.
-        os.posix_fallocate(filler_file.fileno(), filler_file.tell(), shutil.disk_usage(mount_point).free - remaining_bytes)
+    """If a node takes a byte during an allocation, all of it fails. So the large one leaves a margin, and the small one is repeated."""
+    with open(f"{mount_point}/filler", "ab") as filler_file:
+        for margin_bytes in FILL_MARGIN_BYTES, 0:
+            while (missing_bytes := shutil.disk_usage(mount_point).free - remaining_bytes - margin_bytes) > 0:
+                try:
+                    os.posix_fallocate(filler_file.fileno(), filler_file.seek(0, os.SEEK_END), missing_bytes)
+                    break
+                except OSError as error:
+                    if error.errno != errno.ENOSPC:
+                        raise
