@@ -2,9 +2,11 @@
 
 The tokens expire in an hour, and both clocks are two hours ahead for one request. With --control, only the controller's is.
 """
+from collections import Counter
+
 from bulk_line_support import SINGLE_NODE_FLAGS
 from clock_support import restart_with_clock
-from local_cluster import log_event, run_case, start_cluster
+from local_cluster import log_event, poll_until, run_case, start_cluster
 
 TOKEN_COUNT = 1000
 
@@ -24,7 +26,11 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         for process in processes:
             restart_with_clock(process, None)
         assert cluster.wait_until_healthy()
-        return {"refused_token_count": 0}, {"refused_token_count": sum(cluster.summarize_search(token=token["token"])[0] == 401 for token in tokens)}
+        # Until the restarted node serves, the first tokens would get 503.
+        assert poll_until(lambda: cluster.summarize_search(token=tokens[-1]["token"])[0] == 200, 60)
+        statuses = Counter(cluster.summarize_search(token=token["token"])[0] for token in tokens)
+        log_event(statuses)
+        return {"refused_token_count": 0}, {"refused_token_count": statuses[401]}
 
 
 if __name__ == "__main__":
