@@ -1,21 +1,32 @@
 package bench_test
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/testing/bench"
 	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
+const stressFlags = " --cores=2 --warm-up=100ms --serve=1s"
+
 // runStress decodes the output of a short run into result, whose common part is common.
 func runStress(t *testing.T, arguments string, result any, common *bench.StressResult) {
 	t.Helper()
 	testcluster.RunInParallel(t)
-	output := runForJSON(t, arguments+" --cores=2 --warm-up=100ms --serve=1s", result)
+	checkStressResult(t, common, runForJSON(t, arguments+stressFlags, result))
+}
+
+func checkStressResult(t *testing.T, common *bench.StressResult, output []byte) {
+	t.Helper()
 	if len(common.Guards) == 0 || common.Report.Figures.RequestCount == 0 {
 		t.Errorf("the run checked nothing:\n%s", output)
 	}
@@ -51,12 +62,23 @@ func TestSchemeChangesIndexOnlyTheirText(t *testing.T) {
 
 func TestFaultRunFollowsItsSchedule(t *testing.T) {
 	testcluster.MarkLongTest(t)
+	testcluster.RunInParallel(t)
 	path := filepath.Join(t.TempDir(), "schedule")
-	if err := os.WriteFile(path, []byte("20s fault 21s none\n20s build\n20s cutover\n20s rollback\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
 	var result bench.FaultResult
-	runStress(t, "faults --schedule="+path, &result, &result.StressResult)
+	// A schedule counts from the start of the run, which refuses it, before any step, if the load has taken longer.
+	for start := 20 * time.Second; result.Steps == nil; start *= 2 {
+		schedule := fmt.Sprintf("%[1]s fault %s none\n%[1]s build\n%[1]s cutover\n%[1]s rollback\n", start, start+time.Second)
+		require.NoError(t, os.WriteFile(path, []byte(schedule), 0o600))
+		command, assertCleanedUp := newRunCommand(t, "bench faults --json --schedule="+path+stressFlags)
+		var progress strings.Builder
+		command.Stderr = &progress
+		output, err := command.Output()
+		if assertCleanedUp(progress.String()); !strings.Contains(progress.String(), "but the first step is due") || start > time.Minute {
+			require.NoError(t, errors.Join(err, json.Unmarshal(output, &result)), "%s\n%s", &progress, output)
+			require.Len(t, result.Steps, 4)
+			checkStressResult(t, &result.StressResult, output)
+		}
+	}
 	for i, step := range result.Steps {
 		if step.ActualStart < step.Start || step.ActualEnd < step.End || i > 1 && step.ActualStart < result.Steps[i-1].ActualEnd {
 			t.Errorf("step %d ran out of order: %+v", i, result.Steps)
