@@ -45,7 +45,6 @@ Each entry has the argument. None is a formal proof.
 | 1 | [`mistake_repaired_before_0_2_0_wins_again`](bugs/mistake_repaired_before_0_2_0_wins_again.md) | The mistaken version is stored nowhere, except in a few registers of 6ac343d. |
 | 1 | [`restored_disks_revive_token`](bugs/restored_disks_revive_token.md) | The state equals that after a power loss. |
 | 1 | [`second_history_stays_undetected`](bugs/second_history_stays_undetected.md) | No message passes between the histories. |
-| 2 | [`earlier_feeder_stalls_behind_proxy`](bugs/earlier_feeder_stalls_behind_proxy.md) | Its request equals one that must be withheld. |
 | 2 | [`revocation_waits_in_pool_behind_searches`](bugs/revocation_waits_in_pool_behind_searches.md) | The router has not received the revocation. |
 | 3 | [`large_table_damage_stops_partition`](bugs/large_table_damage_stops_partition.md) | Two of three disks are lost or absent. |
 | 3 | [`node_with_lost_map_stops_routers`](bugs/node_with_lost_map_stops_routers.md) | Choosing a history loses acknowledged writes. |
@@ -80,11 +79,10 @@ No fix was tried for these. Many are what remains after a fix, and some have a d
 | 3 | [`read_waits_for_election`](bugs/read_waits_for_election.md) |
 | 3 | [`split_pauses_revocations`](bugs/split_pauses_revocations.md) |
 | 3 | [`damaged_text_keeps_lagging_replica_indexing`](bugs/damaged_text_keeps_lagging_replica_indexing.md) |
-| 3 | [`damaged_text_blocks_replacement_of_dead_node`](bugs/damaged_text_blocks_replacement_of_dead_node.md) and [`damaged_text_blocks_snapshot_before_finalization`](bugs/damaged_text_blocks_snapshot_before_finalization.md) |
+| 3 | [`damaged_text_blocks_replacement_of_dead_node`](bugs/damaged_text_blocks_replacement_of_dead_node.md) |
 | 3 | [Leaderless partitions on starved cores](independent-tests.md#known-issues-that-a-script-did-not-reproduce), not reproduced, and the slow `init` of 200 nodes |
 | 3 | [HAProxy's 503 for administrative requests after two routers stop](bugs/haproxy_retries_between_stopped_routers.md) |
 | 3 | [Handshakes that keep a TLS router with little CPU time overloaded](steal-time.md) |
-| 4 | [`activation_of_pruned_backup_keeps_earlier_route_before_finalization`](bugs/activation_of_pruned_backup_keeps_earlier_route_before_finalization.md) |
 | 4 | [`buffered_upload_times_out_while_it_progresses`](bugs/buffered_upload_times_out_while_it_progresses.md) |
 | 4 | [`change_to_tfidf_slows_searches`](bugs/change_to_tfidf_slows_searches.md) |
 | 4 | [`feed_page_waits_for_silent_partition`](bugs/feed_page_waits_for_silent_partition.md) |

@@ -1,4 +1,4 @@
-"""As earlier_repair_forgets_its_mistake, but the cluster stays at version 1, whose records must have the results of 5489277e."""
+"""As earlier_repair_forgets_its_mistake, but nobody runs `upgrade finalize`."""
 from earlier_repair_forgets_its_mistake import run_scenario
 from local_cluster import run_case
 

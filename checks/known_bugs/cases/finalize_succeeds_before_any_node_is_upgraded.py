@@ -8,7 +8,7 @@ import signal
 
 from local_cluster import log_event, run_case, start_cluster
 
-PREVIOUS_BINARY = os.environ["GENSWITCH_5489277E_BINARY"]
+PREVIOUS_BINARY = os.environ["GENSWITCH_DABFCCC8_BINARY"]
 
 
 def run_scenario(is_control: bool) -> tuple[int, int]:

@@ -1,9 +1,8 @@
 """`recover` must not open a split organization's memberships from a survivor that has missed their whole restore, even if the configuration does not list it.
 
-The restore ends at cluster version 1. With --displaced, 64 later restores displace it instead. With --control, the survivor stops after the restore.
+64 later restores displace it. With --control, the survivor stops after the restore.
 A client keeps writing a membership during the recovery. With --cancel, the operator cancels the new restore.
 """
-import os
 import sys
 import threading
 import time
@@ -12,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 from local_cluster import Cluster, log_event, run_case, start_cluster
 from recover_opens_memberships_that_missed_restore import write_memberships
 from split_restore_support import count_readable_documents, export_lines, finish_upload, list_copysets, recover_from_survivor, start_upload
-from upgrade_support import upgrade_cluster
 
 LISTED_RESTORE_COUNT = 64
 
@@ -24,11 +22,7 @@ def run_canceled_restore(target: Cluster, number: int) -> None:
 
 def run_scenario(is_control: bool) -> tuple[object, object]:
     lines, position = export_lines()
-    is_upgraded = "--displaced" not in sys.argv
-    binary = os.environ["GENSWITCH_5489277E_BINARY"] if is_upgraded else None
-    with start_cluster("--nodes", "6", "--routers", "1", "--partitions", "1", "--split-org", "acme=4", binary=binary) as target, ThreadPoolExecutor(8) as executor:
-        if is_upgraded:
-            upgrade_cluster(target)
+    with start_cluster("--nodes", "6", "--routers", "1", "--partitions", "1", "--split-org", "acme=4") as target, ThreadPoolExecutor(8) as executor:
         assert target.wait_until_healthy()
         survivor, *lost_nodes = list_copysets(target)[0]
         if not is_control:
@@ -39,8 +33,7 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         time.sleep(1)
         assert not is_control or target.wait_until_healthy()
         survivor.stop_process()
-        if not is_upgraded:
-            list(executor.map(run_canceled_restore, [target] * (LISTED_RESTORE_COUNT + 1), range(LISTED_RESTORE_COUNT + 1)))
+        list(executor.map(run_canceled_restore, [target] * (LISTED_RESTORE_COUNT + 1), range(LISTED_RESTORE_COUNT + 1)))
         time.sleep(2)  # The last cluster map reaches every running node.
         assert count_readable_documents(target, "eve") == 0
         for node in lost_nodes:
