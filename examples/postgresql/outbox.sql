@@ -53,7 +53,8 @@ CREATE OR REPLACE FUNCTION list_keys(changed team_members) RETURNS SETOF text[] 
     SELECT ARRAY['member', changed.org, changed.team, changed.agent];
 $$;
 
-CREATE OR REPLACE FUNCTION enqueue_row() RETURNS trigger LANGUAGE plpgsql AS $$
+-- Trigger functions keep this script's search_path, because a logical subscription applies changes with an empty one.
+CREATE OR REPLACE FUNCTION enqueue_row() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT AS $$
 BEGIN
     -- OLD is null for an insert, and NEW for a delete.
     PERFORM enqueue_key(key) FROM (SELECT list_keys(OLD) UNION SELECT list_keys(NEW)) AS keys (key) WHERE key[2] IS NOT NULL ORDER BY key;
@@ -71,7 +72,7 @@ CREATE OR REPLACE FUNCTION enqueue_revocation(revoked_key text[], team text, sen
     SELECT key, version - 1, left(team, 256), send_time FROM search_versions WHERE key = revoked_key;
 $$;
 
-CREATE OR REPLACE FUNCTION revoke_member() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION revoke_member() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT AS $$
 BEGIN
     PERFORM enqueue_revocation(key, OLD.team, '-infinity') FROM list_keys(OLD) AS key WHERE NEW IS DISTINCT FROM OLD;
     RETURN NULL;
@@ -84,7 +85,7 @@ CREATE OR REPLACE FUNCTION get_revocation_time(is_access_reduced boolean) RETURN
     SELECT CASE WHEN is_access_reduced THEN clock_timestamp() + interval '1 s' ELSE 'infinity' END;
 $$;
 
-CREATE OR REPLACE FUNCTION revoke_ticket() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION revoke_ticket() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT AS $$
 DECLARE
     is_access_reduced boolean := (NEW.org, NEW.id, NEW.team, NEW.requester) IS DISTINCT FROM (OLD.org, OLD.id, OLD.team, OLD.requester);
 BEGIN
@@ -94,7 +95,7 @@ BEGIN
 END
 $$;
 
-CREATE OR REPLACE FUNCTION revoke_comment() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION revoke_comment() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT AS $$
 DECLARE
     is_access_reduced boolean := (NEW.org, NEW.ticket_id, NEW.is_private) IS DISTINCT FROM (OLD.org, OLD.ticket_id, OLD.is_private);
 BEGIN
@@ -108,3 +109,28 @@ $$;
 CREATE OR REPLACE TRIGGER search_revocation AFTER UPDATE OR DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION revoke_ticket();
 CREATE OR REPLACE TRIGGER search_revocation AFTER UPDATE OR DELETE ON comments FOR EACH ROW EXECUTE FUNCTION revoke_comment();
 CREATE OR REPLACE TRIGGER search_revocation AFTER UPDATE OR DELETE ON team_members FOR EACH ROW EXECUTE FUNCTION revoke_member();
+
+-- TRUNCATE fires no row trigger. It also removes the rows that a snapshot or a row security policy hides, so it fails under either.
+CREATE OR REPLACE FUNCTION revoke_table() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT SET row_security = off AS $$
+DECLARE
+    key text[];
+BEGIN
+    IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+        RAISE 'TRUNCATE % has the isolation level %, expected read committed', TG_TABLE_NAME, current_setting('transaction_isolation');
+    END IF;
+    FOR key IN EXECUTE format('SELECT DISTINCT list_keys(removed) FROM %s AS removed ORDER BY 1', TG_RELID::regclass) LOOP
+        PERFORM enqueue_key(key);
+        PERFORM enqueue_revocation(key, CASE WHEN key[1] = 'member' THEN key[3] ELSE '' END, '-infinity');
+    END LOOP;
+    RETURN NULL;
+END
+$$;
+
+CREATE OR REPLACE TRIGGER search_truncation BEFORE TRUNCATE ON tickets EXECUTE FUNCTION revoke_table();
+CREATE OR REPLACE TRIGGER search_truncation BEFORE TRUNCATE ON comments EXECUTE FUNCTION revoke_table();
+CREATE OR REPLACE TRIGGER search_truncation BEFORE TRUNCATE ON team_members EXECUTE FUNCTION revoke_table();
+
+-- By default, no trigger fires under session_replication_role = replica, which logical replication and bulk loaders set.
+ALTER TABLE tickets ENABLE ALWAYS TRIGGER search, ENABLE ALWAYS TRIGGER search_revocation, ENABLE ALWAYS TRIGGER search_truncation;
+ALTER TABLE comments ENABLE ALWAYS TRIGGER search, ENABLE ALWAYS TRIGGER search_revocation, ENABLE ALWAYS TRIGGER search_truncation;
+ALTER TABLE team_members ENABLE ALWAYS TRIGGER search, ENABLE ALWAYS TRIGGER search_revocation, ENABLE ALWAYS TRIGGER search_truncation;
