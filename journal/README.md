@@ -145,6 +145,7 @@ are those of the commit and machine that an entry describes.
 | [The repair command](repair-command.md) | How does one command read the source between the two steps of a repair? |
 | [Import and export](import-export.md) | How does an export end under load, and an import resume? |
 | [Import order](import-order.md) | In which order are an import's batches sent under overload? |
+| [An import that does not guess](import-without-guessing.md) | What does an import do with unnamed lines, derived deny fields and arrays of comments? |
 | [CSV headers](csv-one-header.md) | Why does each CSV file have exactly one header? |
 | [Cuts](cuts.md) | How does a backup capture one instant of a split organization, and detect a lost history? |
 | [Restores](restores.md) | Why does a restore replace state, and never merge? |

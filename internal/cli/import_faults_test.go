@@ -49,7 +49,7 @@ func TestOverlappingImportsKeepTheirOwnRefusedLines(t *testing.T) {
 		}
 		_, _ = io.WriteString(writer, appliedBulkResponse)
 	})
-	code, _, errorOutput := runArguments(t, "import -", `{"org": "a", "id": 1}`+"\n"+`{"id": "first"}`)
+	code, _, errorOutput := runArguments(t, "import -", `{"org": "a", "id": 1}`+"\n"+`{"org": "a", "id": "first", "unknown": 1}`)
 	require.Equal(t, exitPartial, code, errorOutput)
 	for path, expected := range map[string]string{"stdin.refused.ndjson": "first", fmt.Sprintf("stdin.%d.refused.ndjson", os.Getpid()): "second"} {
 		refused, err := os.ReadFile(path)

@@ -44,15 +44,21 @@ func putEmptyDocuments(t *testing.T, indexURL string, documentCount int) {
 }
 
 func testIndexedDenials(t *testing.T, source *url.URL) {
-	putJSON(t, source.String()+"/denials", `{"mappings": {"_source": {"excludes": ["*excluded"]}, "properties": {
-		"name": {"type": "keyword", "normalizer": "lowercase", "copy_to": "all"}, "all": {"type": "keyword"}, "alias": {"type": "alias", "path": "name"},
-		"number": {"type": "long"}, "float": {"type": "float"}, "guest": {"type": "keyword", "null_value": "guest"}, "unused": {"type": "keyword"},
-		"stored": {"type": "keyword", "index": false, "doc_values": false}, "rules": {"type": "nested"}, "flat": {"type": "flat_object"}}}}`)
-	putJSON(t, source.String()+"/denials/_doc/1", `{"name": "Ann", "all": "bo", "number": ["17.0", 18.0], "float": 123456789, "guest": null, "stored": "cy",
-		"dynamic": "di", "excluded": "ed", "rules": [{"user": "fay", "excluded": "gus"}], "flat": {"user": "hal"}}`)
+	putJSON(t, source.String()+"/_cluster/settings", `{"transient": {"search.allow_expensive_queries": false}}`)
+	defer putJSON(t, source.String()+"/_cluster/settings", `{"transient": {"search.allow_expensive_queries": null}}`)
+	putJSON(t, source.String()+"/denials", `{"mappings": {"_source": {"excludes": ["excluded"]},
+		"derived": {"derived": {"type": "keyword", "script": {"source": "emit(doc['name'].value)"}}}, "properties": {
+		"name": {"type": "keyword", "copy_to": ["all", "unstored", "text"]}, "all": {"type": "keyword"}, "alias": {"type": "alias", "path": "name"},
+		"number": {"type": "long"}, "guest": {"type": "keyword", "null_value": "guest"}, "unused": {"type": "keyword"}, "late": {"type": "text"},
+		"unstored": {"type": "keyword", "doc_values": false}, "text": {"type": "text"}, "lowercase": {"type": "keyword", "normalizer": "lowercase"},
+		"float": {"type": "float"}, "constant": {"type": "constant_keyword", "value": "bo"}, "rules": {"type": "nested"}, "flat": {"type": "flat_object"}}}}`)
+	putJSON(t, source.String()+"/denials/_doc/1", `{"name": "Ann", "all": "bo", "number": ["17.0", 18.0, 12345678901234567], "guest": null, "late": "cy",
+		"unstored": "bo", "text": "bo", "dynamic": "di", "excluded": "ed", "rules": [{"user": "fay"}], "flat": {"user": "hal"}, "acl": [{"denied": "ida"}, {"denied": "jo"}]}`)
+	// The document keeps the values of the removed copy_to, and gets none for the added multi-field.
+	putJSON(t, source.String()+"/denials/_mapping", `{"properties": {"name": {"type": "keyword"}, "late": {"type": "text", "fields": {"keyword": {"type": "keyword"}}}}}`)
 	for path, expected := range map[string]string{
-		"name": "Ann ann", "all": "bo Ann", "alias": "Ann ann", "number": "17.0 18 17", "float": "123456789 123456792", "guest": "guest", "stored": "cy",
-		"dynamic.keyword": "di", "excluded.keyword": "ed", "rules.user": "fay", "flat.user": "hal",
+		"name": "Ann", "all": "bo Ann", "alias": "Ann", "number": "17.0 18 12345678901234567 17", "guest": "guest", "late.keyword": "cy",
+		"dynamic.keyword": "di", "excluded.keyword": "ed", "acl.denied.keyword": "ida jo",
 	} {
 		getCountByLine := startBulkRecorder(t)
 		require.NotContains(t, importIndex(t, source.String(), "denials --field "+path+"=deny:user", exitSuccess), "no imported hit")
@@ -60,71 +66,20 @@ func testIndexedDenials(t *testing.T, source *url.URL) {
 	}
 	importIndex(t, source.String(), "denials --field unused=deny:user", exitSuccess)
 	getCountByLine := startBulkRecorder(t)
-	for _, path := range []string{"excluded", "rules.excluded"} {
-		require.Contains(t, importIndex(t, source.String(), "denials --field "+path+"=deny:user", exitFailure), "_source omits its values")
+	for _, path := range []string{"unstored", "text", "dynamic", "lowercase", "float", "constant", "derived", "rules.user.keyword", "flat", "flat.user", "acl"} {
+		require.Contains(t, importIndex(t, source.String(), "denials --field "+path+"=deny:user", exitFailure), "deny list", path)
 	}
-	require.Contains(t, importIndex(t, source.String(), "denials --field flat.usr=deny:user", exitFailure), `no field "flat.usr"`)
 	for line := range getCountByLine() {
 		require.NotContains(t, line, "everyone")
 	}
 }
 
-func testDenialOrigins(t *testing.T, source *url.URL) {
-	putJSON(t, source.String()+"/_cluster/settings", `{"transient": {"search.allow_expensive_queries": false}}`)
-	defer putJSON(t, source.String()+"/_cluster/settings", `{"transient": {"search.allow_expensive_queries": null}}`)
-	putJSON(t, source.String()+"/origins", `{"mappings": {"_source": {"excludes": ["excluded"]}, "properties": {
-		"first": {"type": "keyword", "copy_to": ["denied", "text", "mixed", "lowercase"]}, "absent": {"type": "keyword", "copy_to": ["denied", "text", "lowercase"]},
-		"excluded": {"type": "keyword", "copy_to": "mixed"}, "denied": {"type": "keyword"}, "text": {"type": "text"}, "mixed": {"type": "keyword"},
-		"lowercase": {"type": "keyword", "normalizer": "lowercase", "doc_values": false}, "double": {"type": "double"}, "alias": {"type": "alias", "path": "double"},
-		"number": {"type": "long", "fields": {"keyword": {"type": "keyword"}}}, "rules": {"type": "nested", "properties": {"id": {"type": "long"}}}}}}`)
-	putJSON(t, source.String()+"/origins/_doc/1", `{"first": "ann", "denied": null, "text": "bo", "excluded": "cy", "double": [17, 12345678, 12345678901234567],
-		"number": [17.0, 12345678.0], "acl.denied": "di", "acl": {"denied": "ed"}, "rules": [{"user": "fay", "id": 7}, {"user": "gus"}, {"id": 8}]}`)
-	for path, expected := range map[string]string{
-		"denied": "ann", "text": "bo ann", "mixed": "ann cy", "alias": "17 12345678 12345678901234567", "number.keyword": "17 12345678 12345678.0 17.0",
-		"acl.denied.keyword": "di ed", "rules.user.keyword": "fay gus", "rules.id": "7 8",
-	} {
-		t.Run(path, func(t *testing.T) {
-			getCountByLine := startBulkRecorder(t)
-			importIndex(t, source.String(), "origins --field first=- --field "+path+"=deny:user", exitSuccess)
-			require.Contains(t, strings.Join(slices.Collect(maps.Keys(getCountByLine())), "\n"), `"deny":["user:`+strings.ReplaceAll(expected, " ", `","user:`)+`"]`)
-		})
-	}
-	startBulkRecorder(t)
-	require.Contains(t, importIndex(t, source.String(), "origins --field lowercase=deny:user", exitRefused), "0 values at lowercase for the deny list, expected 1")
-}
-
-func testRemovedCopy(t *testing.T, source *url.URL) {
-	putJSON(t, source.String()+"/copied", `{"mappings": {"properties": {"origin": {"type": "keyword", "copy_to": ["keyword", "text", "indexed"]},
-		"keyword": {"type": "keyword"}, "text": {"type": "text"}, "indexed": {"type": "keyword", "doc_values": false}, "stored": {"type": "text", "index": false}}}}`)
-	putJSON(t, source.String()+"/copied/_doc/1", `{"origin": "ann", "stored": "bo"}`)
-	putJSON(t, source.String()+"/copied/_doc/2", `{"text": [], "indexed": null}`)
-	putJSON(t, source.String()+"/copied/_mapping", `{"properties": {"origin": {"type": "keyword"}}}`)
-	for path, expected := range map[string]string{"keyword": "ann", "stored": "bo"} {
-		getCountByLine := startBulkRecorder(t)
-		importIndex(t, source.String(), "copied --field "+path+"=deny:user", exitSuccess)
-		require.Contains(t, strings.Join(slices.Collect(maps.Keys(getCountByLine())), "\n"), `"deny":["user:`+expected+`"]`)
-	}
-	for _, path := range []string{"text", "indexed"} {
-		getCountByLine := startBulkRecorder(t)
-		require.Contains(t, importIndex(t, source.String(), "copied --field "+path+"=deny:user", exitPartial), "restore that copy_to")
-		require.Len(t, getCountByLine(), 1)
-	}
-}
-
-func testComputedDenials(t *testing.T, source *url.URL) {
-	putJSON(t, source.String()+"/computed", `{"mappings": {"derived": {"derived": {"type": "keyword", "script": {"source": "emit(doc['name'].value)"}}}, "properties": {
-		"name": {"type": "keyword"}, "constant": {"type": "constant_keyword", "value": "bo"}, "stemmed": {"type": "text", "analyzer": "english"}}}}`)
-	putJSON(t, source.String()+"/computed/_doc/1", `{"name": "ann", "capitalized": "Cy", "list": "di, ed"}`)
-	for path, expected := range map[string]string{"derived": `"user:ann"`, "capitalized": `"user:Cy","user:cy"`, "list.keyword": `"user:di, ed"`} {
-		getCountByLine := startBulkRecorder(t)
-		importIndex(t, source.String(), "computed --field "+path+"=deny:user", exitSuccess)
-		require.Contains(t, strings.Join(slices.Collect(maps.Keys(getCountByLine())), "\n"), `"deny":[`+expected+`]`)
-	}
-	require.Contains(t, importIndex(t, source.String(), "computed --field list=deny:user", exitRefused), "may deny several principals")
-	putJSON(t, source.String()+"/stemmed", `{"settings": {"analysis.analyzer.default.type": "english"}, "mappings": {"properties": {"text": {"type": "text"}}}}`)
-	for _, flags := range []string{"computed --field constant", "computed --field stemmed", "stemmed --field text"} {
-		require.Contains(t, importIndex(t, source.String(), flags+"=deny:user", exitFailure), "the deny list cannot be read")
-	}
+func testPrivateComments(t *testing.T, source *url.URL) {
+	putJSON(t, source.String()+"/commented/_doc/1", `{"comments": [{"text": "hello", "public": true}, {"text": "fraud", "public": false}]}`)
+	getCountByLine := startBulkRecorder(t)
+	require.Contains(t, importIndex(t, source.String(), "commented --field comments.text=body", exitFailure), "comments[MEMBER=VALUE].text")
+	require.NotContains(t, importIndex(t, source.String(), "commented --field comments[public=true].text=body", exitSuccess), "Warning")
+	require.Equal(t, map[string]int{`{"op":"put","org":"acme","id":"1","version":1,"acl":{"version":1,"allow":["everyone"]},"title":"","body":"hello"}`: 1}, getCountByLine())
 }
 
 func testRawSources(t *testing.T, source *url.URL) {

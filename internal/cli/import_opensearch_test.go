@@ -79,12 +79,15 @@ func startBulkRecorder(t *testing.T) func() map[string]int {
 func TestFileOfHitsIsMappedAndNeverPublicByDefault(t *testing.T) {
 	getCountByLine := startBulkRecorder(t)
 	code, _, errorOutput := runArguments(t, "import - --org acme --field subject=title --field misspelled=body",
-		`{"_id": "17", "_source": {"subject": "VPN", "allow": ["everyone"]}}`+"\n"+`{"took": 1, "hits": {}}`)
-	require.Equal(t, exitPartial, code, errorOutput)
+		`{"_id": "17", "_source": {"subject": "VPN", "allow": ["everyone"]}}`)
+	require.Equal(t, exitSuccess, code, errorOutput)
 	require.Equal(t, map[string]int{`{"op":"put","org":"acme","id":"17","version":1,"title":"VPN","body":""}`: 1}, getCountByLine())
-	for _, expected := range []string{`"allow" of 1 hits was not imported`, `a value at "misspelled"`, "1 documents have no allow list", ".hits.hits[]"} {
+	for _, expected := range []string{`"allow" of 1 hits was not imported`, `a value at "misspelled"`, "1 documents have no allow list"} {
 		require.Contains(t, errorOutput, expected)
 	}
+	code, _, errorOutput = runArguments(t, "import - --org acme", `{"took": 1, "hits": {}}`)
+	require.Equal(t, exitRefused, code, errorOutput)
+	require.Contains(t, errorOutput, ".hits.hits[]")
 }
 
 func TestMisspelledDenyPathRefusesFileOfHits(t *testing.T) {
@@ -104,13 +107,27 @@ func TestMisspelledDenyPathRefusesFileOfHits(t *testing.T) {
 	require.Len(t, getCountByLine(), 2)
 }
 
+func TestArrayWithoutSelectorRefusesFileOfHits(t *testing.T) {
+	getCountByLine := startBulkRecorder(t)
+	const hits = `{"_id": "1", "_source": {"notes": {"text": "fraud", "internal": true}}}` + "\n" + `{"_id": "2", "_source": {"notes": [{"text": "hello"}]}}`
+	require.NoError(t, os.WriteFile("hits.ndjson", []byte(hits), 0o600))
+	code, _, errorOutput := runArguments(t, "import --org acme hits.ndjson --field notes.text=body", "")
+	require.Equal(t, exitFailure, code, errorOutput)
+	require.Contains(t, errorOutput, "line 2: notes is an array of objects")
+	require.Empty(t, getCountByLine())
+	code, _, errorOutput = runArguments(t, "import --org acme hits.ndjson --field notes[internal=false|null].text=body", "")
+	require.Equal(t, exitSuccess, code, errorOutput)
+	require.Equal(t, map[string]int{
+		`{"op":"put","org":"acme","id":"1","version":1,"title":"","body":""}`: 1, `{"op":"put","org":"acme","id":"2","version":1,"title":"","body":"hello"}`: 1,
+	}, getCountByLine())
+}
+
 func TestImportFromOpenSearch(t *testing.T) {
 	source := startOpenSearch(t)
 	for name, runTest := range map[string]func(*testing.T, *url.URL){
 		"ResumesWhileTheIndexChanges": testResumeWhileIndexChanges, "KeepsIndexedDenials": testIndexedDenials,
 		"ReadsShrunkIndex": testShrunkIndex, "RefreshesFirst": testUnrefreshedIndex, "FailsIfAliasMoves": testMovedAlias,
-		"ReadsDenialOrigins": testDenialOrigins, "ReadsRawSources": testRawSources, "ReadsComputedDenials": testComputedDenials,
-		"NoticesRemovedCopy": testRemovedCopy,
+		"ReadsRawSources": testRawSources, "SelectsComments": testPrivateComments,
 	} {
 		t.Run(name, func(t *testing.T) { runTest(t, source) })
 	}
@@ -156,10 +173,10 @@ func testResumeWhileIndexChanges(t *testing.T, source *url.URL) {
 	runImport(" --index tickets --field bloked=deny:user", exitFailure, `no field "bloked"`)
 	require.Empty(t, getCountByLine())
 
-	runImport(" --index tickets --field blocked=deny:user", exitFailure, "--resume")
+	runImport(" --index tickets --field blocked.keyword=deny:user", exitFailure, "--resume")
 	require.Less(t, len(getCountByLine()), documentCount)
 	writeDocuments(100)
-	runImport(" --index tickets --field blocked=deny:user --resume", exitSuccess, `"status" of 50`)
+	runImport(" --index tickets --field blocked.keyword=deny:user --resume", exitSuccess, `"status" of 50`)
 	lineCount := 0
 	for id := range documentCount {
 		count := getCountByLine()[fmt.Sprintf(`{"op":"put","org":"acme","id":"%d","version":1,"acl":{"version":1,"allow":["group:7"],"deny":["user:bo"]},"title":"","body":"text %[1]d"}`, id)]

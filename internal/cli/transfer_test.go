@@ -19,7 +19,7 @@ func TestImportExitCodes(t *testing.T) {
 	}{
 		{"import - --org a --json", `{"id": 1}`, exitSuccess, `"applied_count": 1`},
 		{"import - --org a --format csv", "id\n1", exitSuccess, "1 documents have no allow list"},
-		{"import - --org a --json", "{\"id\": 1}\n{", exitPartial, `"refused_path": "stdin.refused.ndjson"`},
+		{"import - --org a --json", "{\"id\": 1}\n{\"id\": 2, \"unknown\": 1}", exitPartial, `"refused_path": "stdin.refused.ndjson"`},
 		{"import -", `{"id": 1}`, exitRefused, "line 1: org is missing"},
 		{"import -", `{"genswitch_backup":1}`, exitFailure, "genswitch restore"},
 		{"import - --org a --format csv --json", "id\n1\n\"", exitFailure, "nothing was imported"},

@@ -1,12 +1,8 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"slices"
 
 	"github.com/genswitch/genswitch/internal/cli/transfer/opensearch"
 )
@@ -33,38 +29,13 @@ func (m *importer) readIndex(ctx context.Context, resumed checkpoint, sendRecord
 		options.Mapping = mapping
 		converter.lineNumber++
 		next := record{lineNumber: converter.lineNumber, text: hit, indexCursor: cursor}
-		if err := converter.convertHit(&next); err != nil {
+		if err := converter.convertHit(&next); errors.Is(err, opensearch.ErrMissingSelector) {
+			return err
+		} else if err != nil {
 			next.setInvalid(err)
 		}
 		return sendRecord(next)
 	})
-}
-
-// checkDenyPaths reads the input files until some hit has had a value at each path of the deny list, and then rewinds them.
-func (m *importer) checkDenyPaths(ctx context.Context) error {
-	paths := m.options.Mapping.ListDenyPaths()
-	if len(paths) == 0 || m.options.Index != nil {
-		return nil
-	} else if m.hasPipe() {
-		return errors.New("a --field for deny is checked before the first write, which a pipe does not allow; save the hits to a file")
-	}
-	for next, err := range m.iterateRecords() {
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return err
-		} else if paths = slices.DeleteFunc(paths, func(path string) bool { return slices.Contains(next.hitPaths, path) }); len(paths) == 0 {
-			break
-		}
-	}
-	if len(paths) > 0 {
-		return fmt.Errorf("no hit has a value at %q for the deny list; correct or remove that --field", paths[0])
-	}
-	m.inputByteCount.Store(0)
-	for _, input := range m.inputs {
-		if _, err := input.seeker.Seek(input.startOffset, io.SeekStart); err != nil {
-			return input.wrapError(err)
-		}
-	}
-	return nil
 }
 
 func (s *ImportSummary) countHitPath(path string, count int64) {

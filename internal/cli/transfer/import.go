@@ -56,9 +56,9 @@ type importer struct {
 	checkpointTime time.Time
 }
 
-// Import writes the records of inputs. A refused NDJSON line is not an error. After an error, the summary
+// Import writes the records of inputs. A refused NDJSON line that names its document is not an error. After an error, the summary
 // and the checkpoint cover the records that are certainly done, and a read of input may be pending.
-// Every CSV file is validated before the first write.
+// Every file, and CSV from a pipe, is validated before the first write.
 func Import(ctx context.Context, api *client.Client, inputs []Input, options ImportOptions) (_ ImportSummary, err error) {
 	for _, path := range []string{options.CheckpointPath, options.RefusedPath} {
 		unlock, err := lockStatePath(path)
@@ -70,9 +70,6 @@ func Import(ctx context.Context, api *client.Client, inputs []Input, options Imp
 	m := &importer{api: api, options: options, refusals: refusalFile{path: options.RefusedPath}, checkpointTime: time.Now()}
 	defer m.closeInputs()
 	if err := m.addInputs(inputs); err != nil {
-		return ImportSummary{}, err
-	}
-	if err := m.checkDenyPaths(ctx); err != nil {
 		return ImportSummary{}, err
 	}
 	if err := retryTransientErrors(ctx, func(ctx context.Context) (err error) {

@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -265,8 +264,6 @@ func TestACLOfARefusedPutIsCountedByItsFirstResult(t *testing.T) {
 
 func TestPlaceholderOfAFailedRecordPrecedesItsDependents(t *testing.T) {
 	const document, allDocuments, org = `{"op":"put","org":"acme","id":"t"}`, `{"op":"put","org":"acme"}`, `{"op":"","org":"acme"}`
-	// documents stands for the placeholder after a put without an ID, which depends on the grant.
-	const documents = ""
 	mapping, err := opensearch.ParseMapping([]string{"subject=title"})
 	require.NoError(t, err)
 	for failed, placeholder := range map[string]string{
@@ -275,14 +272,20 @@ func TestPlaceholderOfAFailedRecordPrecedesItsDependents(t *testing.T) {
 		"{\"id\":\"t\",\"title\":\"\xff\"}":            document,
 		`{"id":"t","body":"C:\Users"}`:                 document,
 		`{"_id":"t","_source":{"subject":{"a":1}}}`:    document,
-		`{"attributes":{"a":NaN},"id":"t"}`:            documents,
+		`{"attributes":{"a":NaN},"id":"t"}`:            allDocuments,
 		`{"op":"delete","id":"t","\u0072efused":true}`: document,
 		`{"version":2,"gro`:                            org,
-		`{"title":"refused","allow":[]}`:               documents,
-		`{"op":"put","ACL":{}}`:                        documents,
-		`{"alow":[]}`:                                  documents,
+		`{"id":17`:                                     allDocuments,
+		`{"id":"a","id":"t"}`:                          allDocuments,
+		`{"id":"a","body":"{"id":"t"}`:                 allDocuments,
+		`{"title":"refused","allow":[]}`:               allDocuments,
+		`{"op":"put","ACL":{}}`:                        allDocuments,
+		`{"op":"delete","id":""}`:                      allDocuments,
+		`{"id":1.5}`:                                   allDocuments,
+		`{"id":"\ud800"}`:                              allDocuments,
+		`{"alow":[]}`:                                  org,
 		`{"op":"set_attributes","attributes":{}}`:      allDocuments,
-		`{"id":"a"}{"id":"t"}`:                         documents,
+		`{"id":"a"}{"id":"t"}`:                         allDocuments,
 		`{"op":"PUT","id":"t","title":"refused"}`:      org,
 		`{"group":"g","principal":"user:u"}`:           org,
 		`{"op":"remove_member","group":"refused"}`:     org,
@@ -296,60 +299,58 @@ func TestPlaceholderOfAFailedRecordPrecedesItsDependents(t *testing.T) {
 				}
 				return http.StatusOK
 			}
-			_, err := importReader(t.Context(), mock.api, strings.NewReader(failed+"\n"+grant), options)
+			_, err := importReader(t.Context(), mock.api, newPipe(failed+"\n"+grant), options)
 			require.NoError(t, err)
-			expected := cmp.Or(placeholder, document)
-			if placeholder == documents && strings.Contains(grant, client.OpAddMember) {
-				expected = `{"op":"put","org":"acme","id":"` + unknownDocumentID + `"}`
-			}
-			require.Equal(t, []string{expected, grant}, mock.lines, failed)
+			require.Equal(t, []string{placeholder, grant}, mock.lines, failed)
 		}
 	}
 }
 
-func TestPutWithACLPassesOnlyAPutOrDeleteWithoutID(t *testing.T) {
-	const acl, put = `{"op":"set_acl","org":"acme","id":"a"}`, `{"op":"put","org":"acme","id":"t","version":3,"acl":{"version":3}}`
-	passing, following := []string{`{"op":"put","org":"acme","id":"a"}`, acl, put}, []string{`{"op":"put","org":"acme"}`, acl, put}
-	for failed, expected := range map[string][]string{
-		`{"attributes":{"group":"g"}}`: passing, `{"id":1.5}`: passing, `{"id":"\ud800"}`: passing, `{"id":"` + strings.Repeat("a", 257) + `"}`: passing,
-		`{"attributes":{"a":NaN},"id":"t"}`: {passing[0], acl, `{"op":"put","org":"acme","id":"t"}`, put}, `{"op":"delete","id":""}`: passing,
-		`{"op":"set_attributes"}`: following, `{"op":"set_acl"}`: following, `{"op":"await_text"}`: following,
-	} {
+// linesWithoutDocument are invalid, and could concern any document.
+var linesWithoutDocument = []string{
+	`{"title":"a"}`, `{"id":1.5}`, `{"id":"` + strings.Repeat("a", 257) + `"}`, `{"op":"delete","id":""}`, `{"op":"set_acl"}`,
+	`{"allow":["group:legal"],"id":"t-`, `{"attributes":{"a":NaN},"id":"t"}`, `{"org":"` + strings.Repeat("a", 257) + `","id":"t"}`, `[{"id":"t"}]`, "\x1b[2J",
+}
+
+func TestNoPutOfAPipePassesALineWithoutDocument(t *testing.T) {
+	for _, failed := range linesWithoutDocument[:7] {
 		for _, isResumed := range []bool{false, true} {
 			mock, options := startMockBulk(t), newImportOptions(t, FormatNDJSON)
-			input := failed + "\n" + acl + "\n" + put
+			input := failed + "\n" + `{"id":"t","version":3,"acl":{"version":3}}`
 			if isResumed {
 				options.batchRecordLimit, mock.getStatus = 1, func(string) int { return http.StatusUnauthorized }
-				_, err := importReader(t.Context(), mock.api, strings.NewReader(input), options)
+				_, err := importReader(t.Context(), mock.api, newPipe(input), options)
 				require.Error(t, err)
 				mock = startMockBulk(t)
 				options.batchRecordLimit, options.Resume = 0, true
 			}
-			summary, err := importReader(t.Context(), mock.api, strings.NewReader(input), options)
+			summary, err := importReader(t.Context(), mock.api, newPipe(input), options)
 			require.NoError(t, err)
-			require.Equal(t, expected, mock.lines, failed)
+			require.Len(t, mock.lines, 2, failed)
+			require.Regexp(t, `^{"op":"(put)?","org":"acme"}$`, mock.lines[0], failed)
 			require.Equal(t, isResumed, summary.ResumedCount == 1, failed)
 			require.EqualValues(t, 1, summary.RefusedCount, failed)
 		}
 	}
 }
 
-func TestPlainDocumentWithACLPassesAMalformedLine(t *testing.T) {
-	for _, failed := range []string{`{"attributes":{"a":NaN},"id":"t"}`, `{"body":"a","id":"t-`, `{"id":17`} {
-		mock := startMockBulk(t)
-		input := failed + "\n" + `{"id":"t","version":3,"acl":{"version":3}}`
-		_, err := importReader(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
+func TestLineWithoutDocumentInAFilePreventsEveryWrite(t *testing.T) {
+	valid := strings.Repeat(`{"org":"acme","id":"a"}`+"\n", maxBatchRecords+1)
+	for _, failed := range linesWithoutDocument {
+		mock, options := startMockBulk(t), newImportOptions(t, FormatNDJSON)
+		if strings.Contains(failed, `"org"`) {
+			options.Org = ""
+		}
+		inputs := []Input{{"a", newPipe(valid)}, {"b", strings.NewReader(valid + failed + "\n" + valid)}}
+		summary, err := Import(t.Context(), mock.api, inputs, options)
+		require.ErrorIs(t, err, ErrInvalidRows, failed)
+		require.Empty(t, mock.lines)
+		require.EqualValues(t, 1, summary.RefusedCount)
+		require.Equal(t, "b: line 2002", summary.FirstRefusals[0].FormatLocation())
+		refused, err := os.ReadFile(options.RefusedPath)
 		require.NoError(t, err)
-		require.Equal(t, []string{`{"op":"put","org":"acme","id":"t","version":3,"acl":{"version":3}}`}, mock.lines, failed)
+		require.NotContains(t, string(refused), "\x1b")
 	}
-}
-
-func TestPutWithoutACLPassesAPutThatLacksOnlyItsID(t *testing.T) {
-	const acl, put = `{"op":"set_acl","org":"acme","id":"a"}`, `{"op":"put","org":"acme","id":"t","version":3}`
-	mock := startMockBulk(t)
-	_, err := importReader(t.Context(), mock.api, strings.NewReader(`{"title":"a"}`+"\n"+acl+"\n"+put), newImportOptions(t, FormatNDJSON))
-	require.NoError(t, err)
-	require.Equal(t, []string{`{"op":"put","org":"acme","id":"a"}`, acl, put}, mock.lines)
 }
 
 func TestWithheldRecordIsCountedButNotListed(t *testing.T) {

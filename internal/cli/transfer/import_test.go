@@ -27,7 +27,7 @@ func hasID(line string, index int) bool {
 
 func TestResumedImportWritesAndRefusesEachRecordOnce(t *testing.T) {
 	const recordCount = 4 * maxBatchRecords
-	input := formatDocuments(0, 5) + "\x1b[2J<b>=1+1\n" + formatDocuments(6, recordCount-1) + "last\n"
+	input := formatDocuments(0, 5) + `{"id":"5","unknown":"` + "\u2028<b>=1+1\"}\n" + formatDocuments(6, recordCount-1) + `{"id":"last","unknown":1}` + "\n"
 	options := newImportOptions(t, FormatNDJSON)
 	options.Resume = true
 	failing := startMockBulk(t)
@@ -56,7 +56,7 @@ func TestResumedImportWritesAndRefusesEachRecordOnce(t *testing.T) {
 	}
 	refused, err := os.ReadFile(options.RefusedPath)
 	require.NoError(t, err)
-	if lines := strings.Split(string(refused), "\n"); len(lines) != 3 || !strings.HasSuffix(lines[0], `"text":"\u001b[2J<b>=1+1"}`) || !strings.HasPrefix(lines[1], `{"line":8000,`) {
+	if lines := strings.Split(string(refused), "\n"); len(lines) != 3 || !strings.HasSuffix(lines[0], `\u2028<b>=1+1\"}"}`) || !strings.HasPrefix(lines[1], `{"line":8000,`) {
 		t.Errorf("refused lines are:\n%s", refused)
 	}
 	if _, err := os.Stat(options.CheckpointPath); err == nil {

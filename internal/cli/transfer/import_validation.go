@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,11 +13,15 @@ import (
 
 const validationProgressInterval = 200 * time.Millisecond
 
-// ErrInvalidRows means that a CSV file has invalid rows, and that the import has sent nothing. Its summary counts only those rows.
+// ErrInvalidRows means that a CSV file has invalid rows, or an NDJSON file invalid lines that name no document, and that the import
+// has sent nothing. Its summary counts only those.
 var ErrInvalidRows = errors.New("nothing was imported, because of invalid rows")
 
-// validateInputs reads every CSV file to its end, and lists the invalid rows in the file of refused lines.
+// validateInputs reads every input but a pipe of NDJSON to its end, and lists the records of ErrInvalidRows in the file of refused lines.
 func (m *importer) validateInputs(ctx context.Context) (summary ImportSummary, err error) {
+	if len(m.options.Mapping.ListDenyPaths()) > 0 && m.hasPipe() {
+		return summary, errors.New("a --field for deny is checked before the first write, which a pipe does not allow; save the hits to a file")
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	invalidRows, result := make(chan record), make(chan error, 1)
@@ -34,7 +39,7 @@ func (m *importer) validateInputs(ctx context.Context) (summary ImportSummary, e
 				return
 			}
 		}
-		result <- nil
+		result <- m.checkDenyPaths()
 	}()
 	for progress := time.Tick(validationProgressInterval); err == nil; {
 		select {
@@ -59,6 +64,16 @@ func (m *importer) validateInputs(ctx context.Context) (summary ImportSummary, e
 	return ImportSummary{}, fmt.Errorf("%w (nothing was imported)", err)
 }
 
+// checkDenyPaths fails if no hit of the validated files has a value at a path of the deny list.
+func (m *importer) checkDenyPaths() error {
+	for _, path := range m.options.Mapping.ListDenyPaths() {
+		if m.options.Index == nil && !slices.ContainsFunc(m.inputs, func(input *inputFile) bool { return input.hasDenyPath[path] }) {
+			return fmt.Errorf("no hit has a value at %q for the deny list; correct or remove that --field", path)
+		}
+	}
+	return nil
+}
+
 func (m *importer) reportSkippedLines() {
 	for _, input := range m.inputs {
 		for _, skipped := range slices.Concat(input.validation.titles, input.validation.footer) {
@@ -80,7 +95,7 @@ func (f *inputFile) validateContent(ctx context.Context, refuseRow func(record))
 	case f.seeker == nil:
 		return nil
 	default:
-		err = f.checkFirstLine()
+		err = f.validateNDJSON(ctx, refuseRow)
 	}
 	if err == nil {
 		_, err = f.seeker.Seek(f.startOffset, io.SeekStart)
@@ -88,9 +103,23 @@ func (f *inputFile) validateContent(ctx context.Context, refuseRow func(record))
 	return err
 }
 
-// checkFirstLine refuses a file that is empty, no NDJSON, or a backup.
-func (f *inputFile) checkFirstLine() error {
-	return f.readRecords(func(record, error) bool { return false })
+// validateNDJSON calls refuseLine for each invalid line that names no document, since that would withhold all later ones.
+func (f *inputFile) validateNDJSON(ctx context.Context, refuseLine func(record)) error {
+	denyPaths := f.options.Mapping.ListDenyPaths()
+	f.hasDenyPath = map[string]bool{}
+	err := f.readRecords(func(next record, _ error) bool {
+		if scope, affectsAccess := next.getScope(); affectsAccess && scope.ID == "" && !next.isPending() {
+			refuseLine(next)
+		}
+		for _, path := range denyPaths {
+			f.hasDenyPath[path] = f.hasDenyPath[path] || slices.Contains(next.hitPaths, path)
+		}
+		return ctx.Err() == nil
+	})
+	if err == io.EOF {
+		return nil
+	}
+	return cmp.Or(err, ctx.Err())
 }
 
 // spoolCSV validates a pipe, and replaces it by a temporary file with its bytes.

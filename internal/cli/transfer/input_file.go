@@ -29,6 +29,8 @@ type inputFile struct {
 	// spool is nil unless the input is CSV from a pipe.
 	spool      *os.File
 	validation csvValidation
+	// hasDenyPath marks the paths of the deny list at which a validated hit has a value.
+	hasDenyPath map[string]bool
 	// byteCount counts the bytes read from all inputs of the import.
 	byteCount *atomic.Int64
 }

@@ -13,12 +13,12 @@ import (
 	"golang.org/x/text/encoding/unicode"
 )
 
-// requireRefusals imports input, and expects that exactly lineNumbers are refused, the first with expectedDetail.
+// requireRefusals imports input from a pipe, and expects that exactly lineNumbers are refused, the first with expectedDetail.
 // The other records must be written if they are NDJSON, and must not if they are CSV.
 func requireRefusals(t *testing.T, options ImportOptions, input, expectedDetail string, lineNumbers ...int64) {
 	t.Helper()
 	mock := startMockBulk(t)
-	summary, err := importReader(t.Context(), mock.api, strings.NewReader(input), options)
+	summary, err := importReader(t.Context(), mock.api, newPipe(input), options)
 	if options.Format == FormatCSV {
 		require.ErrorIs(t, err, ErrInvalidRows, "%.200q", input)
 		require.Empty(t, mock.lines)

@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -33,7 +32,7 @@ func TestPutAndUpdateOfOneVersionConflictOnlyByTheirAttributes(t *testing.T) {
 			index.addEdit(records[i].markRefusedEdit())
 		}
 		failures := index.failed.listFailures(10)
-		require.Equal(t, test.hasConflict, len(slices.Concat(failures[:]...)) > 0, name)
+		require.Equal(t, test.hasConflict, len(failures) > 0, name)
 		require.NoError(t, fillRefusedEdits(records, nil))
 		var acl aclLine
 		require.NoError(t, json.Unmarshal(records[len(test.edits)].line, &acl))

@@ -3,13 +3,16 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/cli"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/cli/transfer"
 )
@@ -82,7 +85,10 @@ func checkImportedACLs(f *fixture, path string) {
 func checkCheckpointBelongsToOneCluster(f *fixture, path string) {
 	const first = `{"id":"first"}` + "\n"
 	const complete = first + `{"id":"second"}`
-	f.importFile(path, first+`{"op":"reset_acl"}`, 1)
+	// Only a pipe is written up to the line that ends its import.
+	require.Equal(f.t, 1, cli.Run(f.ctx, []string{
+		"import", "-", "--org", "acme", "--url", f.GetRouterURLs()[0], "--token", f.Token, "--checkpoint", path + ".checkpoint", "--refused", path + ".refused",
+	}, io.MultiReader(strings.NewReader(first+`{"op":"reset_acl"}`)), io.Discard, io.Discard))
 	other := startFixture(f.t, localcluster.Config{RouterCount: 1, PartitionCount: 1})
 	other.importFile(path, complete, 1, "--resume")
 	if summary := f.importFile(path, complete, 0, "--resume"); summary.ResumedCount != 1 || summary.AppliedCount != 2 {

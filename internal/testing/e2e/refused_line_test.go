@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -143,12 +144,13 @@ func TestRestoreFencesTheRepairOfAnEarlierRelease(t *testing.T) {
 // otherBatches separates the batches of the lines around it.
 var otherBatches = strings.Repeat(`{"op":"delete","org":"other","id":"d","version":1}`+"\n", 2100)
 
+// importLines reads input as a pipe, since a file with a line that names no document is refused whole.
 func (f *fixture) importLines(input string) (exitCode int, output string) {
 	directory, buffer := f.t.TempDir(), &strings.Builder{}
 	return cli.Run(f.ctx, []string{
 		"import", "-", "--format", "ndjson", "--refused", directory + "/refused", "--checkpoint", directory + "/checkpoint",
 		"--url", strings.Join(f.GetRouterURLs(), ","), "--token", f.Token,
-	}, strings.NewReader(input), buffer, buffer), buffer.String()
+	}, io.MultiReader(strings.NewReader(input)), buffer, buffer), buffer.String()
 }
 
 func (f *fixture) importWithRefusals(input string) {

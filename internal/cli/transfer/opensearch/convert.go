@@ -38,26 +38,29 @@ type hitJSON struct {
 	Routing jsontext.Value `json:"_routing"`
 	Version jsontext.Value `json:"_version"`
 	Source  jsontext.Value `json:"_source"`
-	// Fields and MatchedQueries show what the index has at the deny paths.
-	Fields         map[string]jsontext.Value `json:"fields"`
-	MatchedQueries jsontext.Value            `json:"matched_queries"`
+	// Fields has the doc values of the deny paths.
+	Fields map[string]jsontext.Value `json:"fields"`
 }
 
 // flatHit has the strings, numbers and booleans of a hit by their dotted paths. An array adds nothing to a path.
 type flatHit struct {
 	mapping Mapping
-	// values has nil for an unmapped path.
-	values             map[string][]jsontext.Value
-	isInArray, hasNull map[string]bool
-	valueCount         int
-	// indexedDenials has the values of each deny path that are not in values.
-	indexedDenials map[string][]jsontext.Value
-	// objectErr is for the first object at a mapped path, or the first unmapped denial. The hit's names may follow it.
+	// values has the selected values of each rule's expression, and nil for an unmapped path.
+	values     map[string][]jsontext.Value
+	isInArray  map[string]bool
+	valueCount int
+	objects    []enclosingObject
+	// objectErr is the first failure that leaves the rest of the hit readable. The hit's names may follow it.
 	objectErr error
 }
 
-func (h *flatHit) addValue(decoder *jsontext.Decoder, path string, isInArray bool) error {
-	kind, isMapped := decoder.PeekKind(), h.mapping.importedPaths[path]
+func newFlatHit(mapping Mapping) *flatHit {
+	return &flatHit{mapping: mapping, values: map[string][]jsontext.Value{}, isInArray: map[string]bool{}}
+}
+
+// addValue reads the value at path. isElement means that its parent is an array, and isInArray that any ancestor is.
+func (h *flatHit) addValue(decoder *jsontext.Decoder, path string, isElement, isInArray bool) error {
+	kind, isMapped := decoder.PeekKind(), h.mapping.rulesByPath[path] != nil
 	switch {
 	case len(path) > maxPathBytes || h.valueCount > maxValueCount:
 		return fmt.Errorf("%.80q exceeds the limit of %d bytes in a path, or of %d mapped values", path, maxPathBytes, maxValueCount)
@@ -66,21 +69,37 @@ func (h *flatHit) addValue(decoder *jsontext.Decoder, path string, isInArray boo
 	case kind == '{' && isMapped:
 		h.objectErr = cmp.Or(h.objectErr, fmt.Errorf("%s is an object; map one of its fields, as in %[1]s.name", path))
 		return decoder.SkipValue()
-	case kind == '{' || kind == '[':
+	case kind == '{':
+		return h.addObject(decoder, enclosingObject{path: path, isElement: isElement}, isInArray)
+	case kind == '[':
 		return h.addElements(decoder, path, isInArray)
 	}
 	value, err := decoder.ReadValue()
-	if kind != 'n' && isMapped {
-		h.values[path], h.isInArray[path] = append(h.values[path], expandNumber(value.Clone())), h.isInArray[path] || isInArray
-		h.valueCount++
-	} else if isMapped {
-		h.hasNull[path] = true
+	if kind != 'n' && isMapped && err == nil {
+		err = h.addSelectedValue(expandNumber(value.Clone()), path, isInArray)
 	} else if kind != 'n' && h.mapping.mayFillDenyField(path) {
 		h.objectErr = cmp.Or(h.objectErr, fmt.Errorf("%q differs from a deny path only in periods, which OpenSearch may ignore; map it or ignore it too", path))
-	} else if kind != 'n' && len(h.values) < MaxPathCount {
+	} else if kind != 'n' && len(h.values) < MaxPathCount && h.values[path] == nil {
 		h.values[path] = nil
 	}
 	return err
+}
+
+func (h *flatHit) addSelectedValue(value jsontext.Value, path string, isInArray bool) error {
+	h.valueCount++
+	rules := h.mapping.rulesByPath[path]
+	for index, next := range rules {
+		isSelected, err := next.isSelected(h.objects)
+		if errors.Is(err, ErrMissingSelector) {
+			return err
+		}
+		h.objectErr = cmp.Or(h.objectErr, err)
+		if isSelected && !slices.ContainsFunc(rules[:index], func(earlier rule) bool { return earlier.expression == next.expression }) {
+			h.values[next.expression] = append(h.values[next.expression], value)
+			h.isInArray[next.expression] = h.isInArray[next.expression] || isInArray
+		}
+	}
+	return nil
 }
 
 // addElements reads an object or an array.
@@ -90,9 +109,9 @@ func (h *flatHit) addElements(decoder *jsontext.Decoder, path string, isInArray 
 	for err == nil && decoder.PeekKind() != '}' && decoder.PeekKind() != ']' {
 		var name jsontext.Token
 		if isArray {
-			err = h.addValue(decoder, path, true)
+			err = h.addValue(decoder, path, true, true)
 		} else if name, err = decoder.ReadToken(); err == nil {
-			err = h.addValue(decoder, strings.TrimPrefix(path+"."+name.String(), "."), isInArray)
+			err = h.addValue(decoder, strings.TrimPrefix(path+"."+name.String(), "."), false, isInArray)
 		}
 	}
 	if err == nil {
@@ -105,31 +124,31 @@ func (h *flatHit) addElements(decoder *jsontext.Decoder, path string, isInArray 
 // With an error, the document has only the org and the id, if those can be read.
 func (m Mapping) ConvertHit(text []byte) (document []byte, paths []string, _ error) {
 	var hit hitJSON
-	flat := flatHit{mapping: m, values: map[string][]jsontext.Value{}, isInArray: map[string]bool{}, hasNull: map[string]bool{}, indexedDenials: map[string][]jsontext.Value{}}
+	flat := newFlatHit(m)
 	err := json.Unmarshal(text, &hit, lenientStrings)
 	if err == nil && hit.Source.Kind() != '{' {
 		err = errors.New("the hit has no _source object; an index that does not store it cannot be imported")
 	} else if err == nil {
-		err = flat.addElements(jsontext.NewDecoder(bytes.NewBuffer(hit.Source), lenientStrings), "", false)
+		err = flat.addElements(newDecoder(hit.Source), "", false)
 	}
 	for path, value := range map[string]jsontext.Value{"_id": hit.ID, "_index": hit.Index, "_routing": hit.Routing, "_version": hit.Version} {
-		if m.importedPaths[path] && len(value) > 0 {
+		if m.rulesByPath[path] != nil && len(value) > 0 {
 			flat.values[path] = []jsontext.Value{value}
 		}
 	}
-	err = cmp.Or(flat.objectErr, err, flat.addIndexedDenials(&hit))
+	err = cmp.Or(err, flat.objectErr, flat.addDocValues(hit.Fields))
 	fields, fieldsErr := flat.buildFields()
 	if err = cmp.Or(err, fieldsErr); err != nil {
 		return flat.formatNames(), nil, err
 	}
 	document, err = json.Marshal(fields, lenientStrings, json.Deterministic(true))
-	return document, flat.listPaths(), err
+	return document, slices.Collect(maps.Keys(flat.values)), err
 }
 
 func (h *flatHit) formatNames() []byte {
 	names := map[string]jsontext.Value{}
 	for _, next := range h.mapping.rules {
-		if values := h.values[next.path]; (next.field == fieldID || next.field == fieldOrg) && len(values) == 1 {
+		if values := h.values[next.expression]; (next.field == fieldID || next.field == fieldOrg) && len(values) == 1 {
 			names[next.field] = values[0]
 		}
 	}
@@ -140,15 +159,15 @@ func (h *flatHit) formatNames() []byte {
 func (h *flatHit) buildFields() (map[string]any, error) {
 	fields, attributes, texts := map[string]any{}, map[string]any{}, map[string][]string{}
 	for _, next := range h.mapping.rules {
-		switch values := h.values[next.path]; next.field {
+		switch values := h.values[next.expression]; next.field {
 		case fieldIgnored:
 		case fieldID, fieldOrg, fieldVersion:
 			if len(values) != 1 {
-				return nil, fmt.Errorf("%s has %d values, expected one for the %s", next.path, len(values), next.field)
+				return nil, fmt.Errorf("%s has %d values, expected one for the %s", next.expression, len(values), next.field)
 			}
 			fields[next.field] = values[0]
 		case fieldAttributes:
-			if len(values) > 1 || h.isInArray[next.path] {
+			if len(values) > 1 || h.isInArray[next.expression] {
 				attributes[next.argument] = values
 			} else if len(values) == 1 {
 				attributes[next.argument] = values[0]
@@ -160,17 +179,17 @@ func (h *flatHit) buildFields() (map[string]any, error) {
 			}
 			texts[next.field] = list
 		default:
-			if next.field == fieldDeny {
-				values = slices.Concat(values, h.indexedDenials[next.path])
-			}
 			// The entry exists even without a value, so a mapped allow list is then empty, and not absent.
-			list := texts[next.field]
+			list, isListed := texts[next.field], map[string]bool{}
 			for _, value := range values {
-				principal, err := formatPrincipal(next.path, value)
+				principal, err := formatPrincipal(next.expression, value)
 				if err != nil {
 					return nil, err
 				}
-				list = append(list, next.argument+principal)
+				// Doc values repeat those of _source.
+				if next.field != fieldDeny || !isListed[principal] {
+					list, isListed[principal] = append(list, next.argument+principal), true
+				}
 			}
 			texts[next.field] = list
 		}
@@ -184,17 +203,6 @@ func (h *flatHit) buildFields() (map[string]any, error) {
 		fields[fieldAttributes] = attributes
 	}
 	return fields, nil
-}
-
-// listPaths returns the paths at which the hit has a value.
-func (h *flatHit) listPaths() []string {
-	paths := slices.Collect(maps.Keys(h.values))
-	for path := range h.indexedDenials {
-		if h.values[path] == nil {
-			paths = append(paths, path)
-		}
-	}
-	return paths
 }
 
 // expandNumber returns a scientificNumber without its exponent, and any other value unchanged.

@@ -16,7 +16,7 @@ func convertSource(t *testing.T, rules, source string) (string, []string, error)
 
 func TestHitBecomesDocument(t *testing.T) {
 	document, paths, err := convertSource(t,
-		"_index=org _version=version text=body comments.text=body tags=attributes.tags size=attributes.size absent=attributes.absent "+
+		"_index=org _version=version text=body comments[*].text=body tags=attributes.tags size=attributes.size absent=attributes.absent "+
 			"teams=allow:group requester.id=allow:user blocked=deny vector=-",
 		`{"title": "VPN", "text": "caf\u00e9", "comments": [{"text": "a", "author": 1}, {"text": null}, {"text": ["b"]}], "tags": ["x"], "size": 12345678901234567891,
 		"teams": [7, "sales"], "requester.id": 9, "blocked": "user:bo", "vector": {"values": [1]}}`)
@@ -91,7 +91,7 @@ func TestRuleBelowIgnoredPathApplies(t *testing.T) {
 }
 
 func TestIgnoredArrayCountsTowardNoLimit(t *testing.T) {
-	document, _, err := convertSource(t, "chunks.text=body chunks.vector=-", `{"chunks": [{"text": "a", "vector": [`+strings.Repeat("1,", maxValueCount+1)+"1]}]}")
+	document, _, err := convertSource(t, "chunks[*].text=body chunks.vector=-", `{"chunks": [{"text": "a", "vector": [`+strings.Repeat("1,", maxValueCount+1)+"1]}]}")
 	require.NoError(t, err)
 	require.Contains(t, document, `"body":"a"`)
 }
@@ -109,15 +109,5 @@ func TestDefaultFieldSurvivesACopyOfItsPath(t *testing.T) {
 	for _, rules := range []string{"a=id b=id", "a=attributes.x b=attributes.y c=attributes.x"} {
 		_, err := ParseMapping(strings.Fields(rules))
 		require.ErrorContains(t, err, "both set")
-	}
-}
-
-func TestNullValueThatIsNoPrincipalDeniesNobody(t *testing.T) {
-	mapping, err := ParseMapping([]string{"blocked=deny"})
-	require.NoError(t, err)
-	for nullValue, expected := range map[string]string{"none": `"deny":[]`, "group:guests": `"deny":["group:guests"]`} {
-		document, _, err := mapping.ConvertHit([]byte(`{"_id": "1", "_source": {"blocked": null}, "fields": {"blocked": ["` + nullValue + `"]}}`))
-		require.NoError(t, err)
-		require.Contains(t, string(document), expected)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"strings"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
@@ -48,32 +47,6 @@ type indexSettings struct {
 	RefreshInterval string `json:"index.refresh_interval"`
 	ReplicationType string `json:"index.replication.type"`
 	SearchPipeline  string `json:"index.search.default_pipeline"`
-	// Others has the remaining settings by their dotted names.
-	Others map[string]any `json:",embed"`
-}
-
-const standardAnalyzer, keywordAnalyzer = "standard", "keyword"
-
-// resolveAnalyzer returns the built-in analyzer that a field's analyzer name stands for, or "custom". An index can redefine any name.
-func (s indexSettings) resolveAnalyzer(name string) string {
-	if name = cmp.Or(name, "default"); name == "default" {
-		return cmp.Or(s.findAnalyzerType(name), standardAnalyzer)
-	}
-	return cmp.Or(s.findAnalyzerType(name), name)
-}
-
-// findAnalyzerType returns "" if the index defines no analyzer of that name, and "custom" if a parameter may change its terms.
-func (s indexSettings) findAnalyzerType(name string) (analyzerType string) {
-	for key, value := range s.Others {
-		switch parameter, isDefined := strings.CutPrefix(key, "index.analysis.analyzer."+name+"."); {
-		case !isDefined || strings.HasPrefix(parameter, "stopwords"): // Stop words only remove terms.
-		case parameter == "type":
-			analyzerType = fmt.Sprint(value)
-		default:
-			return "custom"
-		}
-	}
-	return analyzerType
 }
 
 // ReadHits calls visit with the JSON of each hit after cursor, until either fails. It passes the mapping that converts the hits of this index.
@@ -87,7 +60,7 @@ func (x *Index) ReadHits(ctx context.Context, mapping Mapping, cursor Cursor, vi
 	reader := shardReader{Index: x, settings: settings, visit: visit}
 	if err := x.refreshShards(ctx, settings); err != nil {
 		return err
-	} else if reader.mapping, err = x.resolveDenyPaths(ctx, mapping, settings); err != nil {
+	} else if reader.mapping, err = x.resolveDenyPaths(ctx, mapping); err != nil {
 		return err
 	}
 	for cursor.IndexUUID = settings.UUID; cursor.Shard < settings.ShardCount; cursor = (Cursor{IndexUUID: settings.UUID, Shard: cursor.Shard + 1}) {

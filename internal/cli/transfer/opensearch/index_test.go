@@ -75,39 +75,6 @@ func TestUserWithoutPermissionWaitsForRefresh(t *testing.T) {
 	})
 }
 
-func TestDenyFieldAnalyzerIsResolvedByItsDefinition(t *testing.T) {
-	for _, test := range []struct {
-		analyzer, setting     string
-		isRefused, isAnalyzed bool
-	}{
-		{analyzer: "standard", setting: `standard.tokenizer": "standard"`, isRefused: true},
-		{analyzer: "standard", setting: `standard.type": "english"`, isRefused: true},
-		{analyzer: "keyword", setting: `keyword.filter": ["lowercase"]`, isRefused: true},
-		{analyzer: "keyword", setting: `keyword.type": "standard"`, isAnalyzed: true},
-		{analyzer: "standard", setting: `standard_folding.type": "english"`, isAnalyzed: true},
-		{setting: `default.type": "standard", "index.analysis.analyzer.default.max_token_length": "3"`, isRefused: true},
-		{setting: `default.type": "standard", "index.analysis.analyzer.default.stopwords": "_english_"`, isAnalyzed: true},
-		{setting: `default.type": "keyword"`},
-	} {
-		index := newMockIndex(t, func(request *http.Request) (int, io.Reader) {
-			return http.StatusOK, strings.NewReader(map[string]string{
-				"_settings":   `{"tickets": {"settings": {"index.number_of_shards": "1", "index.analysis.analyzer.` + test.setting + `}}}`,
-				"*":           fmt.Sprintf(`{"tickets": {"mappings": {"blocked": {"mapping": {"blocked": {"type": "text", "analyzer": %q}}}}}}`, test.analyzer),
-				"_field_caps": `{"fields": {"blocked": {"text": {}}}}`,
-			}[path.Base(request.URL.Path)])
-		})
-		settings, err := index.readSettings(t.Context())
-		require.NoError(t, err)
-		mapping, err := index.resolveDenyPaths(t.Context(), Mapping{rules: []rule{{path: "blocked", field: fieldDeny}}}, settings)
-		if test.isRefused {
-			require.ErrorContains(t, err, "whose analyzer may derive other terms", test.setting)
-		} else {
-			require.NoError(t, err, test.setting)
-			require.Equal(t, test.isAnalyzed, mapping.denyFields["blocked"].isAnalyzed, test.setting)
-		}
-	}
-}
-
 func TestIndexWithADefaultSearchPipelineIsRefused(t *testing.T) {
 	for pipeline, isRefused := range map[string]bool{"collapse": true, "_none": false} {
 		index := newMockIndex(t, func(*http.Request) (int, io.Reader) {
@@ -118,23 +85,24 @@ func TestIndexWithADefaultSearchPipelineIsRefused(t *testing.T) {
 	}
 }
 
-func TestDenyFieldWithDerivedValuesNeedsEachOfThem(t *testing.T) {
-	resolveField := func(mappedPath, fieldType, parameter string) (denyField, error) {
+func TestDenyFieldNeedsExactDocValues(t *testing.T) {
+	for definition, expected := range map[string]string{
+		`"type": "keyword"`: "", `"type": "long", "null_value": 0`: "", `"type": "keyword", "index": false, "doc_values": true`: "",
+		`"type": "text"`: "type text", `"type": "wildcard"`: "type wildcard", `"type": "float"`: "type float", `"type": "constant_keyword"`: "type constant_keyword",
+		`"type": "keyword", "doc_values": false`: "no doc values", `"type": "keyword", "normalizer": "lowercase"`: "normalizer",
+		`"type": "keyword", "script": {}`: "is derived", `"type": "integer"`: "is nested", `"type": "alias", "path": "absent"`: "no field",
+	} {
 		index := newMockIndex(t, func(request *http.Request) (int, io.Reader) {
 			return http.StatusOK, strings.NewReader(map[string]string{
-				"*":           fmt.Sprintf(`{"tickets": {"mappings": {%q: {"mapping": {"leaf": {"type": %q, %s}}}}}}`, mappedPath, fieldType, parameter),
-				"_field_caps": fmt.Sprintf(`{"fields": {"denied.user": {%q: {}}}}`, fieldType),
-				"_search":     formatPage("a", 1),
+				"*":           `{"tickets": {"mappings": {"acl.denied": {"mapping": {"denied": {` + definition + `}}}}}}`,
+				"_field_caps": `{"fields": {"acl": {"` + map[bool]string{true: "nested", false: "object"}[expected == "is nested"] + `": {}}}}`,
 			}[path.Base(request.URL.Path)])
 		})
-		mapping, err := index.resolveDenyPaths(t.Context(), Mapping{rules: []rule{{path: "denied.user", field: fieldDeny}}}, indexSettings{})
-		return mapping.denyFields["denied.user"], err
-	}
-	for parameter, derivesValues := range map[string]bool{`"normalizer": "lowercase"`: true, `"null_value": "ann"`: true, `"doc_values": false`: false} {
-		field, err := resolveField("denied.user", "wildcard", parameter)
-		require.NoError(t, err)
-		require.Equal(t, derivesValues, field.needsEachValue, parameter)
-		_, err = resolveField("denied", "flattened", parameter)
-		require.Equal(t, derivesValues, err != nil, "%s: %v", parameter, err)
+		_, err := index.resolveDenyPaths(t.Context(), Mapping{rules: []rule{newRule("acl.denied", fieldDeny)}})
+		if expected == "" {
+			require.NoError(t, err, definition)
+		} else {
+			require.ErrorContains(t, err, expected, definition)
+		}
 	}
 }

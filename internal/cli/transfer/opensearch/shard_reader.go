@@ -91,32 +91,18 @@ func (r *shardReader) readPage(ctx context.Context, cursor Cursor, hitCount int,
 	}
 	lastNumber := cursor.NextSequenceNumber - 1
 	alreadyRead := object{"bool": object{"filter": []object{{"term": object{"_seq_no": lastNumber}}, {"ids": object{"values": cursor.LastIDs}}}}}
-	query := object{"filter": object{"match_all": object{}}, "must_not": alreadyRead}
 	request := object{
 		"size": hitCount, "sort": "_seq_no", "search_after": []int64{lastNumber - 1}, "version": true, "track_total_hits": false, "explain": nodeID == "",
-		"query": object{"bool": query},
+		"query": object{"bool": object{"filter": object{"match_all": object{}}, "must_not": alreadyRead}}, "docvalue_fields": r.mapping.ListDenyPaths(),
 	}
-	for path, field := range r.mapping.denyFields {
-		if paths, _ := request[field.parameter].([]string); field.parameter != "" {
-			request[field.parameter] = append(paths, path)
-		}
-		if optional, _ := query["should"].([]object); field.needsExistsQuery {
-			query["should"] = append(optional, object{"exists": object{"field": path, "_name": path}})
-		}
-	}
-	return r.searchHits(ctx, url.Values{"preference": {preference}}, request)
-}
-
-func (x *Index) searchHits(ctx context.Context, parameters url.Values, request object) ([]jsontext.Value, error) {
 	var page struct {
 		Hits struct {
 			Hits []jsontext.Value `json:"hits"`
 		} `json:"hits"`
 	}
 	// A filter makes OpenSearch encode each _source again. Otherwise the response has its stored bytes, with comments and in any encoding.
-	parameters.Set("filter_path", "hits.hits")
-	parameters.Set("allow_partial_search_results", "false")
-	if err := x.callWithRetries(ctx, http.MethodPost, "_search", parameters, request, &page); err != nil {
+	parameters := url.Values{"preference": {preference}, "filter_path": {"hits.hits"}, "allow_partial_search_results": {"false"}}
+	if err := r.callWithRetries(ctx, http.MethodPost, "_search", parameters, request, &page); err != nil {
 		return nil, err
 	}
 	return page.Hits.Hits, nil
