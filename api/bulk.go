@@ -54,6 +54,8 @@ type Operation struct {
 	ExactText                bool     `json:"exact_text,omitzero"`
 	// RefusedEdits is for OpSetACL and OpAwaitText, which await them like edits of their own request.
 	RefusedEdits []RefusedEdit `json:"refused_edits,omitempty"`
+	// Refused fails the whole request with 400. It closed a register in releases that withheld no lines.
+	Refused bool `json:"refused,omitzero"`
 	// Group and Principal are for OpAddMember and OpRemoveMember.
 	Group     string `json:"group,omitempty"`
 	Principal string `json:"principal,omitempty"`
