@@ -183,9 +183,10 @@ type Config struct {
 	Progress io.Writer
 
 	// These are set by the benchmark itself.
-	spareNodeCount    int
-	orgDocumentCounts []int
-	enablesMetrics    bool
+	spareNodeCount     int
+	orgDocumentCounts  []int
+	enablesMetrics     bool
+	profiledQueryShare float64
 }
 
 func (c *Config) usesExistingCluster() bool { return len(c.RouterURLs) > 0 }

@@ -108,7 +108,7 @@ func (e *environment) startRun(ctx context.Context, cores coreAssignment, fail c
 	logger := slog.New(slog.NewTextHandler(e.config.Progress, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	e.workload, err = workload.New(ctx, workload.Config{
 		RouterURLs: urls, Token: token, Corpus: descriptor, Seed: e.config.Seed, HistoryPath: e.getHistoryPath(), Logger: logger,
-		GeneratorAddresses: e.config.GeneratorAddresses, ExplainsTail: e.config.ExplainsTail, NameMachine: e.machineNames.getLookup(),
+		GeneratorAddresses: e.config.GeneratorAddresses, ProfiledQueryShare: e.config.profiledQueryShare, NameMachine: e.machineNames.getLookup(),
 	})
 	return err
 }

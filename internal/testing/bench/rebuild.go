@@ -11,6 +11,7 @@ import (
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/cli/localcluster/delayproxy"
+	"github.com/genswitch/genswitch/internal/testing/tail"
 	"github.com/genswitch/genswitch/internal/testing/workload"
 )
 
@@ -27,6 +28,9 @@ const (
 func RunRebuild(ctx context.Context, config Config) (*Result, error) {
 	result := &Result{Profile: config.Profile, Seed: config.Seed, Corpus: cmp.Or(config.CorpusPath, "synthetic"), HasTraffic: !config.NoTraffic}
 	config.enablesMetrics = true
+	if config.ExplainsTail {
+		config.profiledQueryShare = 1
+	}
 	cores, err := config.planCores()
 	if err != nil {
 		return nil, err
@@ -74,7 +78,7 @@ func (r *rebuildRun) measureRebuild(ctx context.Context) (err error) {
 	}
 	r.takeNetworkDelays() // The figures leave out the bulk load.
 	err = r.measureMainJob(ctx, traffic)
-	r.result.NetworkDelays, r.result.SlowPeriods, r.result.Tail = r.takeNetworkDelays(), r.stopStalls(), r.workload.ExplainTail()
+	r.result.NetworkDelays, r.result.SlowPeriods, r.result.Tail = r.takeNetworkDelays(), r.stopStalls(), tail.BuildReport(r.workload.TakeTailTotals()...)
 	if r.result.Machines = r.machines.collectPhases(); err != nil {
 		return err
 	}

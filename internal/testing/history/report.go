@@ -67,6 +67,9 @@ type Report struct {
 	Figures  Figures        `json:"figures"`
 	Phases   []PhaseFigures `json:"phases,omitempty"`
 	Seconds  []Second       `json:"seconds,omitempty"`
+
+	// samples are sorted by time.
+	samples []sample
 }
 
 // GetRule returns the verdict on rule.

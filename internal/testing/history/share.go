@@ -35,5 +35,11 @@ func MergeShares(shares []*Share) *Report {
 	}
 	report.Figures, report.Phases = measurements.computeFigures()
 	report.Seconds = summarizeSeconds(measurements.Samples)
+	report.samples = measurements.Samples
 	return report
+}
+
+// SummarizePeriod returns the figures of the requests that were scheduled in [from, to). A decoded report has none.
+func (r *Report) SummarizePeriod(from, to Time) Figures {
+	return summarizeSamples(selectSamples(r.samples, from, to))
 }

@@ -19,18 +19,27 @@ const (
 	listedRowCount = 8
 )
 
-// Key is a stage on a machine, for the queries of one latency bucket.
+// Group is the queries of one class and one latency bucket.
+type Group struct {
+	Class  Class
+	Bucket int
+}
+
+// Key is a stage on a machine, for the queries of one group.
 type Key struct {
-	Bucket  int
+	Group
 	Stage   Stage
 	Machine string
 }
 
-// Totals has the critical paths of queries, summed by latency bucket. Its size does not grow with their number.
+// Totals has the critical paths of queries, summed by group. Its size does not grow with their number.
 type Totals struct {
-	QueryCounts  map[int]int
+	QueryCounts  map[Group]int
 	Milliseconds map[Key]float64
+	Work         map[Class]Work
 }
+
+func newTotals() Totals { return Totals{map[Group]int{}, map[Key]float64{}, map[Class]Work{}} }
 
 // Collector is safe for concurrent use.
 type Collector struct {
@@ -48,15 +57,17 @@ func NewCollector(nameMachine func(address string) string) *Collector {
 			return cmp.Or(host, address)
 		}
 	}
-	return &Collector{nameMachine: nameMachine, totals: Totals{map[int]int{}, map[Key]float64{}}}
+	return &Collector{nameMachine: nameMachine, totals: newTotals()}
 }
 
 // AddQuery adds the critical path of query.
 func (c *Collector) AddQuery(query Query) {
-	bucket, path := int(math.Floor(math.Log(query.LatencyMS)/math.Log(bucketRatio))), findCriticalPath(query)
+	class, work := classifyQuery(query)
+	group, path := Group{class, int(math.Floor(math.Log(query.LatencyMS) / math.Log(bucketRatio)))}, findCriticalPath(query)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.totals.QueryCounts[bucket]++
+	c.totals.QueryCounts[group]++
+	c.totals.Work[class] = c.totals.Work[class].addScaled(work, 1)
 	for wait, milliseconds := range path {
 		if milliseconds <= 0 {
 			continue
@@ -65,15 +76,16 @@ func (c *Collector) AddQuery(query Query) {
 		if wait.address != "" {
 			machine = c.nameMachine(wait.address)
 		}
-		c.totals.Milliseconds[Key{bucket, wait.stage, machine}] += milliseconds
+		c.totals.Milliseconds[Key{group, wait.stage, machine}] += milliseconds
 	}
 }
 
-// GetTotals returns a copy of the totals so far.
-func (c *Collector) GetTotals() Totals {
+// TakeTotals returns the totals since its last call.
+func (c *Collector) TakeTotals() (totals Totals) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return Totals{maps.Clone(c.totals.QueryCounts), maps.Clone(c.totals.Milliseconds)}
+	totals, c.totals = c.totals, newTotals()
+	return totals
 }
 
 // Wait is the time that the slowest queries spent in a stage, on a machine, or both.
@@ -84,7 +96,7 @@ type Wait struct {
 	MeanMS float64 `json:"mean_ms"`
 }
 
-// Report describes the slowest 1% of the answered queries, rounded up to a whole latency bucket.
+// Report describes the slowest share of the answered queries, rounded up to a whole latency bucket.
 type Report struct {
 	QueryCount    int     `json:"queries"`
 	MinLatencyMS  float64 `json:"min_latency_ms"`
@@ -95,12 +107,16 @@ type Report struct {
 	ByStageAndMachine []Wait `json:"by_stage_and_machine"`
 }
 
-// BuildReport merges the totals of all load generators. It returns nil if they have no query.
-func BuildReport(generators ...Totals) *Report {
+// BuildReport merges the totals of all load generators, and describes the slowest 1%. It returns nil if they have no query.
+func BuildReport(generators ...Totals) *Report { return buildReport(ClassAll, tailShare, generators) }
+
+func buildReport(class Class, share float64, generators []Totals) *Report {
 	queryCounts, queryCount := map[int]int{}, 0
 	for _, totals := range generators {
-		for bucket, count := range totals.QueryCounts {
-			queryCounts[bucket], queryCount = queryCounts[bucket]+count, queryCount+count
+		for group, count := range totals.QueryCounts {
+			if class.includesClass(group.Class) {
+				queryCounts[group.Bucket], queryCount = queryCounts[group.Bucket]+count, queryCount+count
+			}
 		}
 	}
 	if queryCount == 0 {
@@ -108,7 +124,7 @@ func BuildReport(generators ...Totals) *Report {
 	}
 	report, firstBucket := &Report{}, 0
 	for _, bucket := range slices.Backward(slices.Sorted(maps.Keys(queryCounts))) {
-		if float64(report.QueryCount) < tailShare*float64(queryCount) {
+		if float64(report.QueryCount) < share*float64(queryCount) {
 			report.QueryCount, firstBucket = report.QueryCount+queryCounts[bucket], bucket
 		}
 	}
@@ -116,7 +132,7 @@ func BuildReport(generators ...Totals) *Report {
 	byStage, byMachine, byBoth := map[Wait]float64{}, map[Wait]float64{}, map[Wait]float64{}
 	for _, totals := range generators {
 		for key, milliseconds := range totals.Milliseconds {
-			if mean := milliseconds / float64(report.QueryCount); key.Bucket >= firstBucket {
+			if mean := milliseconds / float64(report.QueryCount); key.Bucket >= firstBucket && class.includesClass(key.Class) {
 				report.MeanLatencyMS += mean
 				byStage[Wait{Stage: key.Stage}] += mean
 				byMachine[Wait{Machine: key.Machine}] += mean
@@ -139,6 +155,8 @@ func sortWaits(means map[Wait]float64) (waits []Wait) {
 	return waits
 }
 
+func limitWaits(waits []Wait) []Wait { return waits[:min(len(waits), listedRowCount)] }
+
 // FormatTables returns the longest waits as tables whose cells end in tabs, or "" if r is nil.
 func (r *Report) FormatTables() string {
 	if r == nil {
@@ -147,7 +165,7 @@ func (r *Report) FormatTables() string {
 	text := fmt.Sprintf("The slowest 1%%: %d answered queries of at least %.1f ms, with a mean of %.1f ms\nStage\tMachine\tMean wait\tShare\n",
 		r.QueryCount, r.MinLatencyMS, r.MeanLatencyMS)
 	for _, waits := range [][]Wait{r.ByStage, r.ByMachine, r.ByStageAndMachine} {
-		for _, wait := range waits[:min(len(waits), listedRowCount)] {
+		for _, wait := range limitWaits(waits) {
 			text += fmt.Sprintf("%s\t%s\t%.1f ms\t%.0f%%\n", cmp.Or(wait.Stage, "all"), cmp.Or(wait.Machine, "all"), wait.MeanMS, 100*wait.MeanMS/r.MeanLatencyMS)
 		}
 	}

@@ -33,6 +33,7 @@ type Query struct {
 	LatencyMS, AttemptMS float64
 	RouterAddress        string
 	Profile              *api.SearchProfile
+	IsOfLargestOrg       bool
 }
 
 // wait is a stage and the process that it is charged to. The address of the load generator is empty.

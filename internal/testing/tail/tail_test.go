@@ -10,7 +10,7 @@ import (
 
 func TestReportFollowsTheCriticalPathOfTheSlowestQueries(t *testing.T) {
 	fast, slow := NewCollector(nil), NewCollector(nil)
-	require.Nil(t, BuildReport(fast.GetTotals()))
+	require.Nil(t, BuildReport(fast.TakeTotals()))
 	for range 99 {
 		fast.AddQuery(Query{LatencyMS: 50, AttemptMS: 50, RouterAddress: "other:80", Profile: &api.SearchProfile{}})
 	}
@@ -24,7 +24,9 @@ func TestReportFollowsTheCriticalPathOfTheSlowestQueries(t *testing.T) {
 			}},
 		}}}}})
 
-	report := BuildReport(fast.GetTotals(), slow.GetTotals())
+	totals := []Totals{fast.TakeTotals(), slow.TakeTotals()}
+	require.Nil(t, BuildReport(slow.TakeTotals()))
+	report := BuildReport(totals...)
 	require.Equal(t, []Wait{
 		{StageEarlierCall, "stalled", 60}, {StageBarrier, "voter", 25}, {StageConfirmation, "hedge", 10}, {StageRun, "hedge", 9},
 		{StageNodeQueue, "hedge", 8}, {StageIndex, "hedge", 7}, {StageReply, "router", 6}, {StageRequest, "hedge", 5},
@@ -32,4 +34,12 @@ func TestReportFollowsTheCriticalPathOfTheSlowestQueries(t *testing.T) {
 	}, report.ByStageAndMachine)
 	require.Equal(t, []Wait{{"", "stalled", 60}, {"", "hedge", 39}, {"", "voter", 25}, {"", "router", 15}, {"", generatorName, 1}}, report.ByMachine)
 	require.Contains(t, report.FormatTables(), "1 answered queries of at least 138.1 ms, with a mean of 140.0 ms\nStage\tMachine\tMean wait\tShare\nearlier_call\tall\t60.0 ms\t43%\n")
+
+	classes := BuildClassReports(totals...)
+	require.Len(t, classes, 3)
+	require.InEpsilon(t, 50, classes[0].MedianMS, 0.05)
+	require.InEpsilon(t, 50.9, classes[0].All.MeanLatencyMS, 1e-9)
+	require.Equal(t, 99, classes[1].All.QueryCount)
+	require.Equal(t, ClassSplit, classes[2].Class)
+	require.Equal(t, Work{Partitions: 3, Rounds: 1, Calls: 3, Hedges: 1, Barriers: 2, SearchMS: 109}, classes[2].MeanWork)
 }

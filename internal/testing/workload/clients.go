@@ -13,7 +13,7 @@ import (
 // the event source.
 func (r *trafficRun) runQueryClient(ctx context.Context, random *rand.Rand) {
 	for ctx.Err() == nil {
-		r.runScheduledQuery(random, r.events.drawOwnOrg(random), r.recorder.GetTime())
+		r.runScheduledQuery(random, r.events.queryTargets.drawOrg(random), r.recorder.GetTime())
 	}
 }
 

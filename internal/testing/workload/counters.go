@@ -46,26 +46,43 @@ type Counters struct {
 	// SlowQueries took longer than QueryLatencyLimit from their scheduled time.
 	SlowQueries    int64
 	QueryLatencies LatencyHistogram
+	// SendDelays has the time from each query's scheduled time until the generator began it.
+	SendDelays LatencyHistogram
+	// ClockUncertainties has, for each query that a follower sent to the largest organization, by how much its interval
+	// in the leader's history exceeds the real one.
+	ClockUncertainties LatencyHistogram
 }
 
 func (c *Counters) addCounters(other *Counters) {
 	c.Queries, c.Edits, c.PermissionChanges = c.Queries+other.Queries, c.Edits+other.Edits, c.PermissionChanges+other.PermissionChanges
 	c.Stale, c.Refused, c.Failed, c.SlowQueries = c.Stale+other.Stale, c.Refused+other.Refused, c.Failed+other.Failed, c.SlowQueries+other.SlowQueries
-	for i, count := range other.QueryLatencies {
-		c.QueryLatencies[i] += count
+	for i := range bucketCount {
+		c.QueryLatencies[i] += other.QueryLatencies[i]
+		c.SendDelays[i] += other.SendDelays[i]
+		c.ClockUncertainties[i] += other.ClockUncertainties[i]
 	}
 }
 
-// GetCounters returns the totals so far.
-func (w *Workload) GetCounters() Counters {
+// ListCounters returns the totals so far of this generator, and then of each follower unless one has failed.
+func (w *Workload) ListCounters() []Counters {
 	others := notifyFollowers[Counters](&w.followers, "GetCounters", Empty{})
 	w.mutex.Lock()
-	total := w.counters
-	w.mutex.Unlock()
-	for _, c := range others {
+	defer w.mutex.Unlock()
+	return append([]Counters{w.counters}, others...)
+}
+
+// GetCounters returns the totals so far of all generators.
+func (w *Workload) GetCounters() (total Counters) {
+	for _, c := range w.ListCounters() {
 		total.addCounters(&c)
 	}
 	return total
+}
+
+func (w *Workload) countSendDelay(delay time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.counters.SendDelays.addSample(delay)
 }
 
 // countCall adds a completed call to *total, a field of w.counters, if it was scheduled.

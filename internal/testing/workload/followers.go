@@ -10,32 +10,29 @@ import (
 	"net/rpc"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/internal/testing/history"
 )
 
-const (
-	// notifyTimeout exceeds the time for which StopTraffic waits for requests in flight.
-	notifyTimeout        = 3 * attemptTimeout
-	loadProgressInterval = 500 * time.Millisecond
-)
+// notifyTimeout exceeds the time for which StopTraffic waits for requests in flight.
+const notifyTimeout = 3 * attemptTimeout
 
 // follower is the connection to another generator.
 type follower struct {
 	address string
 	client  *rpc.Client
-	// clockOffset converts its times to this generator's, to within half a round trip. Only figures
-	// depend on it: each history is checked on its own clock.
-	clockOffset time.Duration
+	// clockOffset belongs to keepSharedSearchesRecorded while that runs.
+	clockOffset clockOffset
 }
 
 // followerSet is the other generators of a run. The zero value has none.
 type followerSet struct {
-	members        []*follower
-	lastIntervalID atomic.Uint64
+	members         []*follower
+	lastIntervalID  atomic.Uint64
+	transfers       errgroup.Group
+	cancelTransfers context.CancelFunc
 
 	mutex sync.Mutex
 	// err is the first failure of a notification, after which the followers' histories are incomplete.
@@ -43,6 +40,8 @@ type followerSet struct {
 }
 
 func (w *Workload) connectFollowers(ctx context.Context, config Config) error {
+	transferCtx, cancelTransfers := context.WithCancel(context.WithoutCancel(ctx))
+	w.followers.cancelTransfers = cancelTransfers
 	for index, address := range config.GeneratorAddresses {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err != nil {
@@ -51,16 +50,11 @@ func (w *Workload) connectFollowers(ctx context.Context, config Config) error {
 		_, err = io.WriteString(connection, buildHandshakeMessage(config.Token))
 		f := &follower{address: address, client: rpc.NewClient(connection)}
 		w.followers.members = append(w.followers.members, f)
-		assignment := Assignment{config.RouterURLs, config.Corpus, config.Seed, Shard{index + 1, len(config.GeneratorAddresses) + 1}, config.ExplainsTail}
+		assignment := Assignment{config.RouterURLs, config.Corpus, config.Seed, Shard{index + 1, len(config.GeneratorAddresses) + 1}, config.ProfiledQueryShare}
 		if err := cmp.Or(err, f.callMethod(ctx, "Start", assignment, new(Empty))); err != nil {
 			return fmt.Errorf("%w; it must have the same token and version", err)
 		}
-		var remoteTime history.Time
-		start := w.recorder.GetTime()
-		if err := f.callMethod(ctx, "GetTime", Empty{}, &remoteTime); err != nil {
-			return err
-		}
-		f.clockOffset = (start+w.recorder.GetTime())/2 - remoteTime
+		w.followers.transfers.Go(func() error { return w.keepSharedSearchesRecorded(transferCtx, f) })
 	}
 	return nil
 }
@@ -115,35 +109,18 @@ func (s *followerSet) endInterval(id IntervalID, record history.Record) {
 	notifyFollowers[Empty](s, "EndInterval", IntervalEnd{id, record.Admin, record.Fault})
 }
 
-// loadShards runs Load on each follower, and passes increments of their progress to addProgress.
-func (s *followerSet) loadShards(ctx context.Context, options LoadOptions, addProgress func(LoadProgress)) error {
-	loaded := make(chan error, 1)
-	go func() {
-		_, err := callFollowers[Empty](ctx, s, "Load", options)
-		loaded <- err
-	}()
-	for isDone := false; !isDone; {
-		var loadErr error
-		select {
-		case loadErr = <-loaded:
-			isDone = true
-		case <-time.After(loadProgressInterval):
-		}
-		increments, err := callFollowers[LoadProgress](ctx, s, "TakeLoadProgress", Empty{})
-		if err := cmp.Or(loadErr, err); err != nil {
-			return err
-		}
-		for _, increment := range increments {
-			addProgress(increment)
-		}
+// endTransfers returns once the leader's history has the shared searches that have ended.
+func (s *followerSet) endTransfers() error {
+	if s.cancelTransfers != nil {
+		s.cancelTransfers()
 	}
-	return nil
+	return s.transfers.Wait()
 }
 
 func (s *followerSet) checkHistories(ctx context.Context) ([]*history.Share, error) {
 	shares, err := callFollowers[*history.Share](ctx, s, "CloseAndCheck", Empty{})
 	for index, share := range shares {
-		share.ShiftTimes(s.members[index].clockOffset)
+		share.ShiftTimes(s.members[index].clockOffset.min)
 	}
 	return shares, err
 }

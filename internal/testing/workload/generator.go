@@ -24,7 +24,7 @@ const (
 // buildHandshakeMessage returns the first bytes of a connection, which name the protocol's version and show
 // that the caller has the cluster's token.
 func buildHandshakeMessage(token string) string {
-	return fmt.Sprintf("genswitch-generator 1 %x\n", sha256.Sum256([]byte(token)))
+	return fmt.Sprintf("genswitch-generator 2 %x\n", sha256.Sum256([]byte(token)))
 }
 
 // GeneratorConfig describes a generator that follows another.
@@ -101,11 +101,11 @@ type (
 	Empty struct{}
 	// Assignment is a follower's part in a run.
 	Assignment struct {
-		RouterURLs   []string
-		Corpus       history.Corpus
-		Seed         uint64
-		Shard        Shard
-		ExplainsTail bool
+		RouterURLs         []string
+		Corpus             history.Corpus
+		Seed               uint64
+		Shard              Shard
+		ProfiledQueryShare float64
 	}
 	// Liveness says whether a generation answers queries.
 	Liveness struct {
@@ -132,9 +132,7 @@ type generatorService struct {
 	workload    *Workload
 	stopTraffic func()
 	starts      map[IntervalID]history.Time
-	// loaded is the progress of the load, and reported the part of it that the leader has taken.
-	loaded, reported LoadProgress
-	isClosed         bool
+	isClosed    bool
 }
 
 func (s *generatorService) getWorkload() *Workload {
@@ -149,32 +147,9 @@ func (s *generatorService) Start(a Assignment, _ *Empty) (err error) {
 	s.config.Logger.Info("joining a run", "shard", a.Shard.Index, "shard_count", a.Shard.Count, "seed", a.Seed)
 	s.workload, err = openShard(s.ctx, Config{
 		RouterURLs: a.RouterURLs, Token: s.config.Token, Corpus: a.Corpus, Seed: a.Seed, HistoryPath: s.config.HistoryPath, Logger: s.config.Logger,
-		ExplainsTail: a.ExplainsTail,
+		ProfiledQueryShare: a.ProfiledQueryShare,
 	}, a.Shard)
 	return err
-}
-
-func (s *generatorService) GetTime(_ Empty, now *history.Time) error {
-	*now = s.getWorkload().recorder.GetTime()
-	return nil
-}
-
-func (s *generatorService) Load(options LoadOptions, _ *Empty) error {
-	options.OnProgress = func(progress LoadProgress) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.loaded = progress
-	}
-	_, err := s.getWorkload().Load(s.ctx, options)
-	return err
-}
-
-func (s *generatorService) TakeLoadProgress(_ Empty, increment *LoadProgress) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	*increment = LoadProgress{DocumentsDone: s.loaded.DocumentsDone - s.reported.DocumentsDone, TextBytes: s.loaded.TextBytes - s.reported.TextBytes}
-	s.reported = s.loaded
-	return nil
 }
 
 func (s *generatorService) StartTraffic(traffic Traffic, _ *Empty) error {

@@ -48,6 +48,8 @@ type Job struct {
 	// Stages, if any, are rolled out and rolled back before the second cutover, which then completes a
 	// rollout of the first of them. ServeDuration is shared among the stages.
 	Stages []history.Stage
+	// PhasePrefix precedes the name of each phase in the history.
+	PhasePrefix string
 	// OnPhase, if set, is called at the start of each phase, before that phase's clock starts.
 	OnPhase func(Phase)
 	// OnProgress, if set, is called several times a second during the build.
@@ -109,7 +111,7 @@ func (w *Workload) RunMainJob(ctx context.Context, job Job) (JobTimings, error) 
 			jobStep{PhaseSecondRollout, func() error { return w.rollOut(ctx, job.Generation, job.Stages[:1], stageDuration) }, nil})
 	}
 	for _, step := range append(steps, jobStep{PhaseSecondCutover, cutOver, &timings.SecondCutover}, jobStep{PhaseServeAgain, serve, nil}) {
-		w.MarkPhase(string(step.phase))
+		w.MarkPhase(job.PhasePrefix + string(step.phase))
 		if job.OnPhase != nil {
 			job.OnPhase(step.phase)
 		}

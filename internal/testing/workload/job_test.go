@@ -15,6 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
 	"github.com/genswitch/genswitch/internal/testing/history"
+	"github.com/genswitch/genswitch/internal/testing/tail"
 	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
@@ -65,7 +66,7 @@ func checkMainJob(t *testing.T, followerCount int) {
 	}
 	w, err := New(ctx, Config{
 		RouterURLs: cluster.GetRouterURLs(), Token: cluster.Token, Corpus: history.Corpus{Synthetic: &config}, Seed: 1, HistoryPath: path,
-		GeneratorAddresses: addresses, ExplainsTail: true,
+		GeneratorAddresses: addresses, ProfiledQueryShare: 1,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -88,8 +89,8 @@ func checkMainJob(t *testing.T, followerCount int) {
 		t.Fatal(err)
 	}
 	counters := w.GetCounters()
-	if tail := w.ExplainTail(); tail == nil || tail.MeanLatencyMS < tail.MinLatencyMS {
-		t.Errorf("slowest queries %+v, expected waits that add up to their latency", tail)
+	if slowest := tail.BuildReport(w.TakeTailTotals()...); slowest == nil || slowest.MeanLatencyMS < slowest.MinLatencyMS {
+		t.Errorf("slowest queries %+v, expected waits that add up to their latency", slowest)
 	}
 	report, err := w.CloseAndCheck(ctx)
 	if err != nil {

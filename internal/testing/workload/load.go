@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,7 +34,7 @@ type LoadOptions struct {
 	Parallelism int
 	// IsSequential loads one organization after another.
 	IsSequential bool
-	// QueriesPerSecond, if positive, is the rate of checked queries during the load.
+	// QueriesPerSecond, if positive, is the rate of checked queries during the load. It requires a single generator.
 	QueriesPerSecond float64
 	// OnProgress, if set, is called after each bulk request, by one goroutine at a time.
 	OnProgress func(LoadProgress)
@@ -63,39 +64,45 @@ func (w *Workload) Load(ctx context.Context, options LoadOptions) (LoadProgress,
 			options.OnProgress(progress)
 		}
 	}
+	options.Parallelism = cmp.Or(options.Parallelism, defaultLoadParallelism)
+	if len(w.followers.members) > 0 {
+		err := w.distributeLoad(ctx, options, addProgress)
+		return progress, err
+	}
 	var loaded loadedSample
-	reportBatch := func(b *batch) {
+	if options.QueriesPerSecond > 0 {
+		defer w.startLoadQueries(ctx, options.QueriesPerSecond, &loaded)()
+	}
+	err := w.loadConcurrently(ctx, options.Parallelism, w.events.listInitialBlocks(w.getBlockDocumentCount(), options.IsSequential), func(b *batch) {
 		if b.documentCount > 0 {
 			loaded.addDocument(b.lastDocument)
 		}
 		addProgress(LoadProgress{DocumentsDone: b.documentCount, TextBytes: b.textBytes})
-	}
+	})
+	return progress, err
+}
 
-	if options.QueriesPerSecond > 0 {
-		defer w.startLoadQueries(ctx, options.QueriesPerSecond, &loaded)()
+// loadConcurrently keeps parallelism bulk requests in flight.
+func (w *Workload) loadConcurrently(ctx context.Context, parallelism int, blocks iter.Seq[[]event], reportBatch func(*batch)) error {
+	pullBlock, stop := iter.Pull(blocks)
+	defer stop()
+	var mutex sync.Mutex
+	takeBlock := func() ([]event, bool) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return pullBlock()
 	}
 	workers, ctx := errgroup.WithContext(ctx)
-	blocks := make(chan []event)
-	parallelism := cmp.Or(options.Parallelism, defaultLoadParallelism)
-	workers.Go(func() error {
-		return w.followers.loadShards(ctx, LoadOptions{Parallelism: parallelism, IsSequential: options.IsSequential}, addProgress)
-	})
-	for range max(1, int(float64(parallelism)*w.events.ownShare)) {
-		workers.Go(func() error { return w.loadBlocks(ctx, blocks, reportBatch) })
+	for range parallelism {
+		workers.Go(func() error {
+			return w.loadBlocks(ctx, func(yield func([]event) bool) {
+				for block, isTaken := takeBlock(); isTaken && yield(block); {
+					block, isTaken = takeBlock()
+				}
+			}, reportBatch)
+		})
 	}
-	workers.Go(func() error {
-		defer close(blocks)
-		for block := range w.events.listInitialBlocks(w.getBlockDocumentCount(), options.IsSequential) {
-			select {
-			case blocks <- block:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		return nil
-	})
-	err := workers.Wait()
-	return progress, err
+	return workers.Wait()
 }
 
 func (w *Workload) getBlockDocumentCount() int {
@@ -110,7 +117,17 @@ func (w *Workload) getBlockDocumentCount() int {
 // listInitialBlocks yields the events of the load.
 func (s *eventSource) listInitialBlocks(blockDocumentCount int, isSequential bool) iter.Seq[[]event] {
 	return func(yield func([]event) bool) {
-		var ranges []history.DocumentRange
+		for block := range s.listMembershipBlocks() {
+			if !yield(block) {
+				return
+			}
+		}
+		s.listDocumentBlocks(s.listInitialRanges(s.ownOrgs, blockDocumentCount, isSequential))(yield)
+	}
+}
+
+func (s *eventSource) listMembershipBlocks() iter.Seq[[]event] {
+	return func(yield func([]event) bool) {
 		for _, org := range s.ownOrgs {
 			var block []event
 			for _, slot := range org.BuildMemberships() {
@@ -121,19 +138,34 @@ func (s *eventSource) listInitialBlocks(blockDocumentCount int, isSequential boo
 			if !yield(block) {
 				return
 			}
-			for offset := 0; offset < org.DocumentCount; offset += blockDocumentCount {
-				ranges = append(ranges, history.DocumentRange{
-					First: history.DocumentIndex(org.FirstDocument + offset), Count: int32(min(blockDocumentCount, org.DocumentCount-offset)),
-				})
-			}
 		}
-		for position, index := range s.random.Perm(len(ranges)) {
-			if isSequential {
-				index = position
-			}
-			block := make([]event, ranges[index].Count)
+	}
+}
+
+// listInitialRanges returns the blocks of orgs in the order of the load.
+func (s *eventSource) listInitialRanges(orgs []*orgLayout, blockDocumentCount int, isSequential bool) (ranges []history.DocumentRange) {
+	for _, org := range orgs {
+		for offset := 0; offset < org.DocumentCount; offset += blockDocumentCount {
+			ranges = append(ranges, history.DocumentRange{
+				First: history.DocumentIndex(org.FirstDocument + offset), Count: int32(min(blockDocumentCount, org.DocumentCount-offset)),
+			})
+		}
+	}
+	shuffled := slices.Clone(ranges)
+	s.random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	if isSequential {
+		return ranges
+	}
+	return shuffled
+}
+
+// listDocumentBlocks is safe for concurrent use.
+func (s *eventSource) listDocumentBlocks(ranges []history.DocumentRange) iter.Seq[[]event] {
+	return func(yield func([]event) bool) {
+		for _, documents := range ranges {
+			block := make([]event, documents.Count)
 			for offset := range block {
-				block[offset] = s.buildInitialPut(ranges[index].First + history.DocumentIndex(offset))
+				block[offset] = s.buildInitialPut(documents.First + history.DocumentIndex(offset))
 			}
 			if !yield(block) {
 				return
@@ -151,7 +183,7 @@ type batch struct {
 	lastDocument  history.DocumentIndex
 }
 
-func (w *Workload) loadBlocks(ctx context.Context, blocks <-chan []event, reportBatch func(*batch)) error {
+func (w *Workload) loadBlocks(ctx context.Context, blocks iter.Seq[[]event], reportBatch func(*batch)) error {
 	var b batch
 	flushBatch := func() error {
 		if len(b.operations) == 0 {
@@ -215,7 +247,8 @@ func (w *Workload) sendBatch(ctx context.Context, b *batch) error {
 			}
 		}
 	}
-	if len(load.Documents) > 0 {
+	// With several generators, recordCompleteLoad does this in the history of the documents' owner.
+	if len(load.Documents) > 0 && w.events.shardCount == 1 {
 		w.recorder.AddRecord(history.Record{Load: &load})
 	}
 	b.operations, b.writes = b.operations[:keptCount], b.writes[:keptCount]

@@ -88,7 +88,7 @@ func buildSearchRequest(search *history.Search, cursor string) client.SearchRequ
 // sendSearch sends search through search.Router, fills in the answer, and returns the next cursor.
 func (w *Workload) sendSearch(ctx context.Context, search *history.Search, cursor string, keepsSnippets bool) string {
 	request := buildSearchRequest(search, cursor)
-	request.Profile = w.tail != nil && search.Scheduled != 0
+	request.Profile = search.Scheduled != 0 && w.tail.drawIsProfiled()
 	var response *client.SearchResponse
 	w.runDataCall(ctx, &search.Call, false, func(ctx context.Context, router *client.Client) (err error) {
 		response, err = router.Search(ctx, w.orgs[search.Org].Name, request)
@@ -100,7 +100,7 @@ func (w *Workload) sendSearch(ctx context.Context, search *history.Search, curso
 	}
 	search.Generation, search.Stale = response.Generation, response.Stale
 	if response.Profile != nil {
-		w.tail.recordProfile(&search.Call, response.Profile)
+		w.tail.recordProfile(search, response.Profile)
 	}
 	if response.Total != nil {
 		search.Total, search.FacetCounts = *response.Total, decodeFacets(response.Facets)
@@ -125,7 +125,11 @@ func (w *Workload) recordSearch(search *history.Search) {
 	if search.Scheduled != 0 {
 		w.hitCount.Add(int64(len(search.Hits)))
 	}
-	w.recorder.AddRecord(history.Record{Search: search})
+	if search.Org == sharedOrg && w.events.shardIndex > 0 {
+		w.sharedSearches.addSearch(search)
+	} else {
+		w.recorder.AddRecord(history.Record{Search: search})
+	}
 }
 
 // runQuery sends and records search and, if readsNextPage, its second page.

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"math/rand/v2"
 	"strings"
 
 	"github.com/genswitch/genswitch/client"
@@ -8,18 +9,15 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/tail"
 )
 
-// tailRecorder collects the profiles of the scheduled queries.
+// tailRecorder collects the profiles of a sample of the scheduled queries.
 type tailRecorder struct {
 	collector       *tail.Collector
 	routerAddresses []string
+	share           float64
 }
 
-// newTailRecorder returns nil without config.ExplainsTail.
 func newTailRecorder(config Config) *tailRecorder {
-	if !config.ExplainsTail {
-		return nil
-	}
-	r := &tailRecorder{collector: tail.NewCollector(config.NameMachine)}
+	r := &tailRecorder{collector: tail.NewCollector(config.NameMachine), share: config.ProfiledQueryShare}
 	for _, url := range config.RouterURLs {
 		_, location, _ := strings.Cut(url, "://")
 		address, _, _ := strings.Cut(location, "/")
@@ -28,22 +26,22 @@ func newTailRecorder(config Config) *tailRecorder {
 	return r
 }
 
-func (r *tailRecorder) recordProfile(call *history.Call, profile *client.SearchProfile) {
+// drawIsProfiled does not use the seed, so that the share changes no other draw.
+func (r *tailRecorder) drawIsProfiled() bool { return rand.Float64() < r.share }
+
+func (r *tailRecorder) recordProfile(search *history.Search, profile *client.SearchProfile) {
 	r.collector.AddQuery(tail.Query{
-		LatencyMS: 1000 * (call.End - call.Scheduled).Seconds(), AttemptMS: 1000 * (call.End - call.Start).Seconds(),
-		RouterAddress: r.routerAddresses[call.Router], Profile: profile,
+		LatencyMS: 1000 * (search.End - search.Scheduled).Seconds(), AttemptMS: 1000 * (search.End - search.Start).Seconds(),
+		RouterAddress: r.routerAddresses[search.Router], Profile: profile, IsOfLargestOrg: search.Org == sharedOrg,
 	})
 }
 
-// ExplainTail describes the slowest scheduled queries of all generators so far. It returns nil without Config.ExplainsTail.
-func (w *Workload) ExplainTail() *tail.Report {
-	if w.tail == nil {
-		return nil
-	}
-	return tail.BuildReport(append(notifyFollowers[tail.Totals](&w.followers, "GetTailTotals", Empty{}), w.tail.collector.GetTotals())...)
+// TakeTailTotals returns, for each generator, the profiled queries that have ended since the last call.
+func (w *Workload) TakeTailTotals() []tail.Totals {
+	return append(notifyFollowers[tail.Totals](&w.followers, "TakeTailTotals", Empty{}), w.tail.collector.TakeTotals())
 }
 
-func (s *generatorService) GetTailTotals(_ Empty, totals *tail.Totals) error {
-	*totals = s.getWorkload().tail.collector.GetTotals()
+func (s *generatorService) TakeTailTotals(_ Empty, totals *tail.Totals) error {
+	*totals = s.getWorkload().tail.collector.TakeTotals()
 	return nil
 }

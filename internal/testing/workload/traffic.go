@@ -109,9 +109,9 @@ type trafficRun struct {
 // in flight, which it cancels after one attempt timeout. It may be called more than once.
 func (w *Workload) StartTraffic(traffic Traffic) (stop func()) {
 	notifyFollowers[Empty](&w.followers, "StartTraffic", traffic)
-	for _, rate := range []*float64{&traffic.QueriesPerSecond, &traffic.EditsPerSecond, &traffic.PermissionChangesPerSecond} {
-		*rate *= w.events.ownShare
-	}
+	traffic.QueriesPerSecond *= w.events.queryShare
+	traffic.EditsPerSecond *= w.events.writeShare
+	traffic.PermissionChangesPerSecond *= w.events.writeShare
 	w.events.mix = traffic.Mix
 	traffic.SuspensionPeriod = cmp.Or(traffic.SuspensionPeriod, defaultSuspensionPeriod)
 	newSlots := func() chan struct{} { return make(chan struct{}, cmp.Or(traffic.MaxInFlight, defaultMaxInFlight)) }
@@ -153,7 +153,7 @@ func (r *trafficRun) scheduleArrivals(ctx context.Context) {
 		scheduled := start + offset
 		switch draw := random.Float64() * rate; {
 		case draw < traffic.QueriesPerSecond:
-			r.startQuery(deriveRandom(random), r.events.drawOrg(), scheduled)
+			r.startQuery(deriveRandom(random), r.events.queryTargets.drawOrg(random), scheduled)
 		case draw < traffic.QueriesPerSecond+traffic.EditsPerSecond:
 			r.startWrite(deriveRandom(random), &r.edits, scheduled)
 		default:
@@ -187,6 +187,7 @@ func (r *trafficRun) startQuery(random *rand.Rand, org *orgLayout, scheduled his
 }
 
 func (r *trafficRun) runScheduledQuery(random *rand.Rand, org *orgLayout, scheduled history.Time) {
+	r.countSendDelay(r.recorder.GetTime() - scheduled)
 	search := r.drawSearch(random, org)
 	r.traffic.Mix.adaptSearch(r.source, random, org, &search)
 	search.Scheduled = scheduled

@@ -12,13 +12,18 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
 	"github.com/genswitch/genswitch/internal/testing/history"
 )
+
+// maxIdleConnectionCount and the requests in flight stay below a limit of 20,000 open files.
+const maxIdleConnectionCount = 3 * defaultMaxInFlight
 
 // Config describes the cluster and the corpus. The cluster must not have had any write to the
 // corpus's organizations.
@@ -36,9 +41,9 @@ type Config struct {
 	// with this one. They take part in every method but MeasureTraffic, and CloseAndCheck merges
 	// their verdicts and figures.
 	GeneratorAddresses []string
-	// ExplainsTail makes each scheduled query ask for its profile. NameMachine is the argument of tail.NewCollector.
-	ExplainsTail bool
-	NameMachine  func(address string) string
+	// ProfiledQueryShare of the scheduled queries ask for their profile. NameMachine is the argument of tail.NewCollector.
+	ProfiledQueryShare float64
+	NameMachine        func(address string) string
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
 }
@@ -59,6 +64,7 @@ type Workload struct {
 	hitCount          atomic.Int64 // of scheduled queries
 	waitsForDiskSpace bool
 	tail              *tailRecorder
+	sharedSearches    searchQueue
 	// analyses is the set of recordAnalyses.
 	analyses sync.Map
 
@@ -108,12 +114,16 @@ func openShard(ctx context.Context, config Config, shard Shard) (*Workload, erro
 	if w.logger == nil {
 		w.logger = slog.New(slog.DiscardHandler)
 	}
+	// One pool for all routers bounds the open files, which the pool of each router would not.
+	connections := client.WithHTTPClient(&http.Client{Transport: &http.Transport{
+		MaxIdleConns: maxIdleConnectionCount, MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: time.Minute, DisableCompression: true,
+	}})
 	for _, url := range config.RouterURLs {
 		// The history must see each attempt, so retries are the workload's.
-		w.routers = append(w.routers, client.New([]string{url}, config.Token,
+		w.routers = append(w.routers, client.New([]string{url}, config.Token, connections,
 			client.WithoutRetries(), client.WithAttemptTimeout(longAttemptTimeout)))
 	}
-	w.balancedClient = client.New(config.RouterURLs, config.Token,
+	w.balancedClient = client.New(config.RouterURLs, config.Token, connections,
 		client.WithoutRetries(), client.WithHedging(true), client.WithAttemptTimeout(longAttemptTimeout))
 	header, err := w.readHeader(ctx, config)
 	if err != nil {
@@ -239,6 +249,7 @@ func (w *Workload) CloseAndCheck(ctx context.Context) (*history.Report, error) {
 }
 
 func (w *Workload) closeHistory() error {
+	transferErr := w.followers.endTransfers()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for fault := range w.openFaults {
@@ -248,7 +259,7 @@ func (w *Workload) closeHistory() error {
 	for _, router := range w.routers {
 		router.Close()
 	}
-	return w.recorder.Close()
+	return errors.Join(transferErr, w.recorder.Close())
 }
 
 // deriveRandom returns an independent generator for another goroutine.
