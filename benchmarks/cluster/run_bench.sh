@@ -12,7 +12,7 @@ read -ra generator_hosts <<<"${GENERATOR_HOSTS:-}"
 if [ ${#generator_hosts[@]} -gt 1 ]; then
   flags+=(--generators "$(format_list "%s:$GENERATOR_PORT" "${generator_hosts[@]:1}")")
 fi
-if [ "${flags[0]}" = rebuild ]; then
+if [ "${flags[0]}" = rebuild ] || [ "${flags[0]}" = script ]; then
   flags+=(--monitors "$(format_list "%s:$MONITOR_PORT" "${hosts[@]}" "${generator_hosts[@]}")")
 fi
 

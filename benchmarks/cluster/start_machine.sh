@@ -20,4 +20,6 @@ nohup "$binary" router --listen "$listen_host:$ROUTER_PORT" --allow-plain-http $
   --join "$join" --credentials "$credentials" >>"$log_directory/router.log" 2>&1 &
 echo $! >"$log_directory/router.pid"
 start_monitor "$binary" "$listen_host" "$log_directory" --probe-dir "$(dirname "$data_directory")" \
-  --node-pid-file "$log_directory/node.pid" --router-pid-file "$log_directory/router.pid"
+  --node-pid-file "$log_directory/node.pid" --router-pid-file "$log_directory/router.pid" --node-data-dir "$data_directory" \
+  --log-file "$log_directory/node.log" --log-file "$log_directory/router.log" --node-metrics "${NODE_METRICS_ADDRESS:-}" \
+  --node-pprof "${NODE_PPROF_ADDRESS:-}" --router-pprof "${ROUTER_PPROF_ADDRESS:-}" --peer "${PEER_HOST:+$PEER_HOST:$MONITOR_PORT}"

@@ -20,7 +20,7 @@ import (
 
 func newBenchCommand() *cobra.Command {
 	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand(), newBenchQueriesCommand(), newBenchLatenciesCommand(), newBenchWritesCommand(), newBenchGrowCommand(),
-		newBenchOverloadCommand(), newBenchBacklogCommand(), newBenchFaultsCommand(), newBenchScriptCommand(), newBenchResizeCommand(), newBenchCoordinationCommand(),
+		newBenchOverloadCommand(), newBenchBacklogCommand(), newBenchFaultsCommand(), newBenchScriptCommand(), newBenchReportCommand(), newBenchResizeCommand(), newBenchCoordinationCommand(),
 		newBenchCostsCommand(), newBenchSharingCommand(), newBenchGeneratorCommand(), newBenchMonitorCommand())
 }
 
@@ -110,7 +110,7 @@ still checks the answers so far, and prints their figures.`,
 		return result, err
 	})
 	command.Flags().DurationVar(&f.config.AfterDropDuration, "after-drop", 0, "at the end, drop the first generation and continue the traffic for this long")
-	command.Flags().Var((*addressListFlag)(&f.config.MonitorAddresses), "monitors", `processes of "bench monitor", one on each machine of an existing cluster`)
+	f.registerMonitorFlag(command)
 	command.Flags().BoolVar(&f.config.NoTraffic, "no-traffic", false, "rebuild an idle cluster, to measure MB per CPU-second")
 	command.Flags().BoolVar(&f.config.RestartsNode, "restart", false, "after the main job, kill one node and time its restart")
 	command.Flags().BoolVar(&f.config.ExplainsTail, "explain-tail", false, "profile every query, and report the stages and machines that the slowest 1% waited for")
@@ -119,6 +119,10 @@ still checks the answers so far, and prints their figures.`,
 	command.MarkFlagsMutuallyExclusive("restart", "data-dir")
 	f.registerScaleFlags(command)
 	return command
+}
+
+func (f *benchFlags) registerMonitorFlag(command *cobra.Command) {
+	command.Flags().Var((*addressListFlag)(&f.config.MonitorAddresses), "monitors", `processes of "bench monitor", one on each machine of an existing cluster`)
 }
 
 // registerScaleFlags adds the flags of the benchmarks that can span several machines.

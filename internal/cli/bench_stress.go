@@ -97,31 +97,3 @@ count from the start of this command:
 	markFlagsRequired(command, "schedule")
 	return command
 }
-
-func newBenchScriptCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "script",
-		Short: "Load a cluster once, and run the experiments that standard input lists",
-		Long: `Load a new cluster, execute each line of standard input as it arrives, and check every answer.
-These steps start at once:
-
-  traffic CORES         send the live load of that many cores; 0 stops it
-  fault DURATION TEXT   excuse slow and stale answers while another program injects a fault
-  impair DURATION KIND  kill, pause or throttle the next node; with a binary built with the tag
-                        "faults", also slow_disk, isolate (from other nodes) or cut_half (of its links)
-  cancel                cancel the running and the queued operations
-  end                   wait for the operations and faults, as the end of the input does
-
-Operations run one after another:
-
-  build|cutover|rollback|drop GENERATION
-  wait DURATION [TEXT]
-  recover               wait until every replica is healthy and passes the gate`,
-	}
-	var f benchFlags
-	f.attachRun(command, "small", func(ctx context.Context) (benchResult, error) {
-		return bench.RunScript(ctx, f.config, command.InOrStdin())
-	})
-	f.registerScaleFlags(command)
-	return command
-}

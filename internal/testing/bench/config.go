@@ -142,6 +142,8 @@ type Config struct {
 	TextStyle corpus.Style
 	// LoadQueriesPerSecond is the rate of checked queries during the load.
 	LoadQueriesPerSecond float64
+	// LoadTimeout, if not 0, ends the load early. The run continues with the documents so far, and has no rebuild rate.
+	LoadTimeout time.Duration
 	// InitArguments are extra flags for the cluster's `init`.
 	InitArguments []string
 	// Binary is the genswitch executable to measure. The default is the running one.
@@ -187,6 +189,8 @@ type Config struct {
 	orgDocumentCounts  []int
 	enablesMetrics     bool
 	profiledQueryShare float64
+	// indexTimeout, if not 0, limits the wait until the load is indexed.
+	indexTimeout time.Duration
 }
 
 func (c *Config) usesExistingCluster() bool { return len(c.RouterURLs) > 0 }

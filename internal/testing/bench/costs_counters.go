@@ -2,9 +2,11 @@ package bench
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os/exec"
 	"regexp"
@@ -40,12 +42,23 @@ func readCostCounters(ctx context.Context, processes []*localcluster.Process) (c
 	return totals, nil
 }
 
+// diagnosticClient keeps a connection to each of any number of machines, so that a poll takes one round trip.
+var diagnosticClient = &http.Client{Transport: &http.Transport{IdleConnTimeout: time.Minute, DisableCompression: true}}
+
+func fetchJSON(ctx context.Context, url string, output any) error {
+	body, err := fetchURL(ctx, url)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, output)
+}
+
 func fetchURL(ctx context.Context, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := diagnosticClient.Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -56,13 +69,32 @@ func fetchURL(ctx context.Context, url string) ([]byte, error) {
 	return body, errors.Join(err, response.Body.Close())
 }
 
-func (c counters) addMetrics(ctx context.Context, address string) error {
+// fetchMetrics returns the values of a process's metrics by their name with its labels. It omits those that JSON cannot hold.
+func fetchMetrics(ctx context.Context, address string) (map[string]float64, error) {
 	text, err := fetchURL(ctx, "http://"+address+"/metrics")
+	if err != nil {
+		return nil, err
+	}
+	values := map[string]float64{}
 	for line := range strings.Lines(string(text)) {
-		if metric, number, _ := strings.Cut(strings.TrimSpace(line), " "); costNamesByMetric[metric] != "" {
-			value, parseErr := strconv.ParseFloat(number, 64)
-			c[costNamesByMetric[metric]] += value
-			err = errors.Join(err, parseErr)
+		if index := strings.LastIndexByte(line, ' '); index > 0 && line[0] != '#' {
+			value, err := strconv.ParseFloat(strings.TrimSpace(line[index:]), 64)
+			if err != nil {
+				return nil, fmt.Errorf("metric %s of %s: %w", line[:index], address, err)
+			}
+			if !math.IsNaN(value) && !math.IsInf(value, 0) {
+				values[line[:index]] = value
+			}
+		}
+	}
+	return values, nil
+}
+
+func (c counters) addMetrics(ctx context.Context, address string) error {
+	values, err := fetchMetrics(ctx, address)
+	for metric, name := range costNamesByMetric {
+		if value, found := values[metric]; found {
+			c[name] += value
 		}
 	}
 	return err

@@ -96,7 +96,9 @@ func (e *environment) startRun(ctx context.Context, cores coreAssignment, fail c
 	}
 	// A flood must not spend the load generator's time and ports on new connections.
 	transport := &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true}
-	e.client = client.New(urls, token)
+	e.client = client.New(urls, token, client.WithHTTPClient(&http.Client{Transport: &http.Transport{
+		MaxIdleConns: maxProbesInFlight / 2, MaxIdleConnsPerHost: maxProbesInFlight / 2, IdleConnTimeout: time.Minute, DisableCompression: true,
+	}}))
 	e.singleAttemptClient = client.New(urls, token, client.WithoutRetries(), client.WithHTTPClient(&http.Client{Transport: transport}))
 	generations, err := e.client.ListGenerations(ctx)
 	if err != nil {

@@ -48,7 +48,7 @@ func (r *Result) evaluateGuards() []Guard {
 	if r.HasTraffic {
 		guards = append(guards, r.buildTrafficGuards()...)
 	}
-	load, rollback, rollbackCount := r.Load.Revocations, r.Job.Rollback, 1
+	rollback, rollbackCount := r.Job.Rollback, 1
 	if rollback == 0 {
 		rollbackCount = 0 // The run ended before it.
 	}
@@ -56,10 +56,14 @@ func (r *Result) evaluateGuards() []Guard {
 		rollback += r.Job.RouterWaits[1] // The rollback is the second switch.
 	}
 	guards = append(guards,
-		newDurationGuard("load_revocation_p99", "Revocation p99 during the bulk load", load.P99, load.Count, revocationLatencyLimit, revocationLatencyTarget),
+		newLoadGuard(r.Load),
 		newDurationGuard("replica_wait", "Every replica healthy after the cutover", r.Job.ReplicaWait, 1, replicaTimeout, 0),
 		newDurationGuard("rollback", "Rollback", rollback, rollbackCount, 30*time.Second, time.Second))
 	return judgeGuards(guards)
+}
+
+func newLoadGuard(load LoadFigures) Guard {
+	return newDurationGuard("load_revocation_p99", "Revocation p99 during the bulk load", load.Revocations.P99, load.Revocations.Count, revocationLatencyLimit, revocationLatencyTarget)
 }
 
 // judgeGuards sets Held in guards, and returns them.

@@ -2,33 +2,50 @@ package bench
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"net/http"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
 )
 
-// The counters of a machine. The first six are CPU-seconds, so their rates are cores, and the others are megabytes.
+// The counters of a machine. Those of cores are CPU-seconds, so that their rates are cores.
 const (
 	// usageNodes excludes the nodes' worker processes, which build and merge.
 	usageNodes   = "node_cores"
 	usageWorkers = "worker_cores"
 	usageRouters = "router_cores"
-	// usageKernel overlaps the three counters above.
-	usageKernel      = "kernel_cores"
-	usageStolen      = "stolen_cores"
+	// usageBusy includes the three counters above, and usageKernel overlaps them.
+	usageBusy       = "busy_cores"
+	usageKernel     = "kernel_cores"
+	usageNodeKernel = "node_kernel_cores"
+	// usageNodeRunQueue is the time for which the nodes' threads have waited for a core.
+	usageNodeRunQueue = "node_run_queue_cores"
+	usageStolen       = "stolen_cores"
+	// usageIdle includes usageDiskWait.
 	usageIdle        = "idle_cores"
+	usageDiskWait    = "disk_wait_cores"
 	usageDiskReads   = "disk_read_mb_per_second"
 	usageDiskWrites  = "disk_write_mb_per_second"
 	usageNetworkSent = "sent_mb_per_second"
+	// These come from a node's metrics.
+	usageSearchTime = "search_seconds_per_second"
+	usageSearches   = "searches_per_second"
+	usageMessages   = "messages_per_second"
+	usageFrames     = "frames_per_second"
 )
+
+var usageNamesByMetric = map[string]string{
+	`genswitch_node_search_phase_seconds_sum{phase="run"}`:   usageSearchTime,
+	`genswitch_node_search_phase_seconds_count{phase="run"}`: usageSearches,
+	"genswitch_sent_messages_total":                          usageMessages,
+	"genswitch_sent_frames_total":                            usageFrames,
+}
+
+// scrapeTimeout keeps a node that does not answer from hiding its machine.
+const scrapeTimeout = 2 * time.Second
 
 const syncProbeBytes = 4096
 
@@ -42,6 +59,11 @@ type machineSample struct {
 	// SyncDuration is that of one write and fsync. It is a part of Duration, the time that the sample took.
 	SyncDuration time.Duration `json:"sync_ns"`
 	Duration     time.Duration `json:"duration_ns"`
+	// FileBytes is the size of the node's files by category, and Metrics has its other metrics.
+	FileBytes map[string]int64   `json:"file_bytes,omitempty"`
+	Metrics   map[string]float64 `json:"metrics,omitempty"`
+	// PeerRoundTrips are those since the previous sample.
+	PeerRoundTrips []time.Duration `json:"peer_round_trips_ns,omitempty"`
 }
 
 // localMachine describes what to sample on the machine of the calling process.
@@ -51,13 +73,37 @@ type localMachine struct {
 	cpus []int
 	// probeDirectory is on the disk whose syncs are timed.
 	probeDirectory string
+	// dataDirectory and metricsAddress, if set, are those of the machine's only node.
+	dataDirectory, metricsAddress string
 }
 
-func (m localMachine) takeSample(context.Context) (*machineSample, error) {
+func (m localMachine) takeSample(ctx context.Context) (*machineSample, error) {
 	sample := &machineSample{Time: time.Now(), Counters: counters{}, ProcessCount: len(m.nodePIDs) + len(m.routerPIDs)}
 	err := errors.Join(m.readSystemCounters(sample), m.readProcessCounters(sample.Counters), m.probeSync(sample))
+	if m.metricsAddress != "" {
+		m.readNodeMetrics(ctx, sample)
+	}
+	if m.dataDirectory != "" {
+		sample.FileBytes = map[string]int64{}
+		err = errors.Join(err, addDiskUsage(sample.FileBytes, m.dataDirectory))
+	}
 	sample.Duration = time.Since(sample.Time)
 	return sample, err
+}
+
+// readNodeMetrics leaves them out if the node does not answer.
+func (m localMachine) readNodeMetrics(ctx context.Context, sample *machineSample) {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	sample.Metrics, _ = fetchMetrics(ctx, m.metricsAddress)
+	for series, value := range sample.Metrics {
+		if name := usageNamesByMetric[series]; name != "" {
+			sample.Counters[name] = value
+		}
+		if !strings.HasPrefix(series, "genswitch_node_") || strings.Contains(series, "_bucket{") {
+			delete(sample.Metrics, series)
+		}
+	}
 }
 
 func (m localMachine) readSystemCounters(sample *machineSample) error {
@@ -69,6 +115,8 @@ func (m localMachine) readSystemCounters(sample *machineSample) error {
 	for number, cpu := range statistics.CPU {
 		if len(m.cpus) == 0 || slices.Contains(m.cpus, int(number)) {
 			sample.Counters[usageKernel] += cpu.System + cpu.IRQ + cpu.SoftIRQ
+			sample.Counters[usageBusy] += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+			sample.Counters[usageDiskWait] += cpu.Iowait
 			sample.Counters[usageStolen] += cpu.Steal
 			sample.Counters[usageIdle] += cpu.Idle + cpu.Iowait
 		}
@@ -96,6 +144,8 @@ func (m localMachine) readProcessCounters(totals counters) error {
 		if errors.Join(statusErr, treeErr, transfersErr) == nil {
 			ownTime := convertTicks(status.UTime + status.STime)
 			totals[usageNodes] += ownTime.Seconds()
+			totals[usageNodeKernel] += convertTicks(status.STime).Seconds()
+			totals[usageNodeRunQueue] += readRunQueueTime(pid).Seconds()
 			totals[usageWorkers] += (treeTime - ownTime).Seconds()
 			totals[usageDiskReads] += float64(transfers.ReadBytes) / bytesPerMegabyte
 			totals[usageDiskWrites] += float64(transfers.WriteBytes) / bytesPerMegabyte
@@ -109,48 +159,6 @@ func (m localMachine) readProcessCounters(totals counters) error {
 	return err
 }
 
-// MachineMonitor answers each HTTP request with a sample of its machine, for a benchmark on another one.
-type MachineMonitor struct {
-	// NodePIDPath and RouterPIDPath name files with a process ID. They are read for each sample, so that
-	// a restart is followed. A path without such a file means that there is no process.
-	NodePIDPath, RouterPIDPath string
-	// ProbeDirectory is on the disk whose syncs are timed.
-	ProbeDirectory string
-
-	// mutex limits the load that requests can cause.
-	mutex sync.Mutex
-}
-
-func readPIDFile(path string) []int {
-	text, readErr := os.ReadFile(path)
-	pid, parseErr := strconv.Atoi(strings.TrimSpace(string(text)))
-	if readErr != nil || parseErr != nil {
-		return nil
-	}
-	return []int{pid}
-}
-
-func (m *MachineMonitor) takeSample(ctx context.Context) (*machineSample, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return localMachine{nodePIDs: readPIDFile(m.NodePIDPath), routerPIDs: readPIDFile(m.RouterPIDPath), probeDirectory: m.ProbeDirectory}.takeSample(ctx)
-}
-
-// CheckSampling returns the error, if any, with which requests would fail.
-func (m *MachineMonitor) CheckSampling(ctx context.Context) error {
-	_, err := m.takeSample(ctx)
-	return err
-}
-
-func (m *MachineMonitor) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	sample, err := m.takeSample(request.Context())
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	_ = json.NewEncoder(w).Encode(sample) // The client notices an incomplete body.
-}
-
 func (m localMachine) probeSync(sample *machineSample) error {
 	file, err := os.CreateTemp(m.probeDirectory, "sync-probe-")
 	if err != nil {
@@ -161,13 +169,4 @@ func (m localMachine) probeSync(sample *machineSample) error {
 	err = errors.Join(err, file.Sync())
 	sample.SyncDuration = time.Since(start)
 	return errors.Join(err, file.Close(), os.Remove(file.Name()))
-}
-
-func fetchMachineSample(ctx context.Context, address string) (*machineSample, error) {
-	body, err := fetchURL(ctx, "http://"+address)
-	if err != nil {
-		return nil, err
-	}
-	sample := new(machineSample)
-	return sample, json.Unmarshal(body, sample)
 }

@@ -13,7 +13,7 @@ import (
 
 func TestMonitorReportsTheProcessOfAPIDFile(t *testing.T) {
 	monitor := &MachineMonitor{NodePIDPath: filepath.Join(t.TempDir(), "node.pid"), ProbeDirectory: t.TempDir()}
-	server := httptest.NewServer(monitor)
+	server := httptest.NewServer(monitor.NewHandler())
 	defer server.Close()
 	sample, err := fetchMachineSample(t.Context(), server.Listener.Addr().String())
 	require.NoError(t, err)
@@ -41,7 +41,7 @@ func TestServingCoresOmitPhaseBoundariesRestartsAndGenerators(t *testing.T) {
 		}{{loadPhase, 0, 0}, {warmUpPhase, 100, 10}, {warmUpPhase, 102, 10.5}, {warmUpPhase, 1, 11}, {warmUpPhase, 2, 11.5}, {"build", 200, 20}} {
 			sample := &machineSample{Time: time.Unix(int64(second), 0), ProcessCount: processCount,
 				Counters: counters{usageNodes: reading.nodeSeconds, usageRouters: reading.routerSeconds}}
-			r.addSample(r.machines[len(r.machines)-1], reading.phaseName, sample, time.Millisecond)
+			r.addSample(r.machines[len(r.machines)-1], recordedSample{Phase: reading.phaseName, machineSample: sample})
 		}
 	}
 	require.False(t, r.isClusterIdle())

@@ -3,17 +3,23 @@ package bench
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/testing/history"
+	"github.com/genswitch/genswitch/internal/testing/workload"
 )
 
 const (
-	machineSampleInterval = 500 * time.Millisecond
+	localSampleInterval   = 500 * time.Millisecond
+	monitorSampleInterval = time.Second
+	timelineStride        = 2
 	machineSampleTimeout  = 10 * time.Second
 	localMachineName      = "local"
 	loadPhase             = "load"
@@ -23,6 +29,8 @@ const (
 type MachinePhase struct {
 	Name     string           `json:"phase"`
 	Machines []MachineFigures `json:"machines"`
+	// PeerRoundTrip is that of one byte over plain TCP between two machines.
+	PeerRoundTrip history.Latency `json:"peer_round_trip,omitzero"`
 }
 
 // MachineFigures describes one machine during one phase. A cluster that the benchmark starts is one machine.
@@ -36,63 +44,88 @@ type MachineFigures struct {
 	// RoundTrip is between the benchmark and the machine's monitor.
 	RoundTrip history.Latency `json:"round_trip"`
 	Sync      history.Latency `json:"sync"`
+
+	peerRoundTrips []time.Duration
 }
 
-// machineTotals accumulates the intervals between a machine's samples.
-type machineTotals struct {
-	last               *machineSample
-	duration           time.Duration
-	increases          counters
-	peakAnonymousBytes uint64
-	roundTrips, syncs  []time.Duration
+// recordedSample is a sample with what the recorder knows of it.
+type recordedSample struct {
+	Machine string `json:"machine"`
+	Phase   string `json:"phase"`
+	// RunTime is when the benchmark asked for the sample, on the clock of the history.
+	RunTime   history.Time  `json:"run_time_ns"`
+	RoundTrip time.Duration `json:"round_trip_ns"`
+	*machineSample
 }
 
-func (t *machineTotals) addInterval(previous, sample *machineSample, roundTrip time.Duration) {
-	t.last, t.duration, t.peakAnonymousBytes = sample, t.duration+sample.Time.Sub(previous.Time), max(t.peakAnonymousBytes, sample.AnonymousBytes)
-	t.roundTrips, t.syncs = append(t.roundTrips, roundTrip), append(t.syncs, sample.SyncDuration)
-	for name, value := range sample.Counters {
-		t.increases[name] += value - previous.Counters[name]
-	}
+// intervalFilter selects intervals between consecutive samples.
+type intervalFilter func(previous, next *recordedSample) bool
+
+func selectPhase(name string) intervalFilter {
+	return func(previous, next *recordedSample) bool { return previous.Phase == name && next.Phase == name }
 }
 
-func (t *machineTotals) computeFigures(name string) MachineFigures {
-	figures := MachineFigures{
-		Name: name, ProcessCount: t.last.ProcessCount, Rates: map[string]float64{}, PeakAnonymousBytes: t.peakAnonymousBytes,
-		RoundTrip: history.SummarizeDurations(t.roundTrips), Sync: history.SummarizeDurations(t.syncs),
+func selectPeriod(start, end history.Time) intervalFilter {
+	return func(previous, next *recordedSample) bool { return start <= previous.RunTime && next.RunTime <= end }
+}
+
+// computeFigures omits an interval in which a process has exited or restarted. isFound is false if none remains.
+func computeFigures(samples []recordedSample, isSelected intervalFilter) (figures MachineFigures, isFound bool) {
+	figures.Rates = map[string]float64{}
+	seconds := map[string]float64{}
+	var roundTrips, syncs []time.Duration
+	for i := 1; i < len(samples); i++ {
+		previous, next := &samples[i-1], &samples[i]
+		if !isSelected(previous, next) || !next.Time.After(previous.Time) ||
+			next.Counters[usageNodes] < previous.Counters[usageNodes] || next.Counters[usageRouters] < previous.Counters[usageRouters] {
+			continue
+		}
+		figures.Name, figures.ProcessCount, figures.PeakAnonymousBytes = next.Machine, next.ProcessCount, max(figures.PeakAnonymousBytes, next.AnonymousBytes)
+		roundTrips, syncs = append(roundTrips, next.RoundTrip), append(syncs, next.SyncDuration)
+		figures.peerRoundTrips = append(figures.peerRoundTrips, next.PeerRoundTrips...)
+		for name, value := range next.Counters {
+			if previousValue, found := previous.Counters[name]; found {
+				figures.Rates[name] += value - previousValue
+				seconds[name] += next.Time.Sub(previous.Time).Seconds()
+			}
+		}
 	}
-	for counterName, increase := range t.increases {
-		figures.Rates[counterName] = increase / t.duration.Seconds()
+	for name := range figures.Rates {
+		figures.Rates[name] /= seconds[name]
 	}
-	return figures
+	figures.RoundTrip, figures.Sync = history.SummarizeDurations(roundTrips), history.SummarizeDurations(syncs)
+	return figures, len(syncs) > 0
 }
 
 // recordedMachine is the state of one machine. The mutex of its machineRecorder guards the fields after takeSample.
 type recordedMachine struct {
 	name       string
 	takeSample func(context.Context) (*machineSample, error)
-
-	previous      *machineSample
-	previousPhase string
-	// recentRates are those of the last interval.
-	recentRates   counters
-	totalsByPhase map[string]*machineTotals
+	samples    []recordedSample
+	// freeDiskBytes is what builds may still use, as the node last reported it.
+	freeDiskBytes *float64
 }
 
-// machineRecorder samples every machine, and sums the samples by the workload's phase.
+// machineRecorder samples every machine.
 type machineRecorder struct {
 	machines []*recordedMachine
 	// stopSampling is idempotent.
 	stopSampling func()
+	// failingCount counts the machines whose last sample has failed.
+	failingCount atomic.Int64
 
 	mutex      sync.Mutex
 	phaseNames []string
+	// timeline, if set, gets every timelineStride-th sample of each machine.
+	timeline *json.Encoder
 }
 
-// startMachineRecorder samples the machines of Config.MonitorAddresses, and the processes of local unless it is nil.
-func (e *environment) startMachineRecorder(local *resourceMonitor) *machineRecorder {
-	r := new(machineRecorder)
+// startMachineRecorder samples the machines of Config.MonitorAddresses, and the processes of local unless it is nil. timeline may be nil.
+func (e *environment) startMachineRecorder(local *resourceMonitor, timeline *json.Encoder) *machineRecorder {
+	r, interval := &machineRecorder{timeline: timeline}, monitorSampleInterval
 	if local != nil {
-		r.addMachine(localMachineName, localMachine{local.nodePIDs, local.routerPIDs, e.cores.clusterCPUs, e.directory}.takeSample)
+		interval = localSampleInterval
+		r.addMachine(localMachineName, localMachine{nodePIDs: local.nodePIDs, routerPIDs: local.routerPIDs, cpus: e.cores.clusterCPUs, probeDirectory: e.directory}.takeSample)
 	}
 	for _, address := range e.config.MonitorAddresses {
 		r.addMachine(address, func(ctx context.Context) (*machineSample, error) { return fetchMachineSample(ctx, address) })
@@ -100,9 +133,9 @@ func (e *environment) startMachineRecorder(local *resourceMonitor) *machineRecor
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
 	e.progress.setUsageFormatter(r.formatRecentRates)
-	getPhaseName := e.workload.GetPhaseName
+	clock := e.workload
 	for _, machine := range r.machines {
-		tasks.Go(func() { r.keepMachineSampled(ctx, machine, getPhaseName, e.progress) })
+		tasks.Go(func() { r.keepMachineSampled(ctx, machine, interval, clock, e.progress) })
 	}
 	r.stopSampling = func() {
 		cancel()
@@ -112,20 +145,23 @@ func (e *environment) startMachineRecorder(local *resourceMonitor) *machineRecor
 }
 
 func (r *machineRecorder) addMachine(name string, takeSample func(context.Context) (*machineSample, error)) {
-	r.machines = append(r.machines, &recordedMachine{name: name, takeSample: takeSample, totalsByPhase: map[string]*machineTotals{}})
+	r.machines = append(r.machines, &recordedMachine{name: name, takeSample: takeSample})
 }
 
 // keepMachineSampled reports the first of a series of failures, and continues, because a run may outlast a machine.
-func (r *machineRecorder) keepMachineSampled(ctx context.Context, machine *recordedMachine, getPhaseName func() string, progress *progressPrinter) {
-	for hasFailed := false; ctx.Err() == nil; ctxtime.TrySleep(ctx, machineSampleInterval) {
+func (r *machineRecorder) keepMachineSampled(ctx context.Context, machine *recordedMachine, interval time.Duration, clock *workload.Workload, progress *progressPrinter) {
+	for hasFailed := false; ctx.Err() == nil; ctxtime.TrySleep(ctx, interval) {
 		sampleCtx, cancel := context.WithTimeout(ctx, machineSampleTimeout)
-		phaseName := cmp.Or(getPhaseName(), loadPhase)
-		start := time.Now()
+		phaseName, start := cmp.Or(clock.GetPhaseName(), loadPhase), clock.GetTime()
 		sample, err := machine.takeSample(sampleCtx)
 		cancel()
 		if err == nil {
-			r.addSample(machine, phaseName, sample, time.Since(start)-sample.Duration)
+			r.addSample(machine, recordedSample{machine.name, phaseName, start, clock.GetTime() - start - sample.Duration, sample})
+			if hasFailed {
+				r.failingCount.Add(-1)
+			}
 		} else if !hasFailed && ctx.Err() == nil {
+			r.failingCount.Add(1)
 			progress.printStep("Cannot sample the machine %s: %v", machine.name, err)
 		}
 		hasFailed = err != nil
@@ -136,43 +172,59 @@ func sumClusterCPU(values map[string]float64) float64 {
 	return values[usageNodes] + values[usageWorkers] + values[usageRouters]
 }
 
-// addSample omits an interval that spans two phases, or in which a process has exited or restarted.
-func (r *machineRecorder) addSample(machine *recordedMachine, phaseName string, sample *machineSample, roundTrip time.Duration) {
+func (r *machineRecorder) addSample(machine *recordedMachine, sample recordedSample) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	previous, previousPhase := machine.previous, machine.previousPhase
-	machine.previous, machine.previousPhase = sample, phaseName
-	if phaseName != previousPhase || !sample.Time.After(previous.Time) ||
-		sample.Counters[usageNodes] < previous.Counters[usageNodes] || sample.Counters[usageRouters] < previous.Counters[usageRouters] {
-		return
+	if r.timeline != nil && len(machine.samples)%timelineStride == 0 {
+		_ = r.timeline.Encode(sample) // Closing its compressor reports a failed write.
 	}
-	machine.recentRates = counters{}
-	for name, value := range sample.Counters {
-		machine.recentRates[name] = (value - previous.Counters[name]) / sample.Time.Sub(previous.Time).Seconds()
+	if byteCount, found := sample.Metrics["genswitch_node_disk_build_bytes"]; found {
+		machine.freeDiskBytes = &byteCount
 	}
-	if !slices.Contains(r.phaseNames, phaseName) {
-		r.phaseNames = append(r.phaseNames, phaseName)
+	sample.Metrics = nil
+	machine.samples = append(machine.samples, sample)
+	if !slices.Contains(r.phaseNames, sample.Phase) {
+		r.phaseNames = append(r.phaseNames, sample.Phase)
 	}
-	if machine.totalsByPhase[phaseName] == nil {
-		machine.totalsByPhase[phaseName] = &machineTotals{increases: counters{}}
+}
+
+// getRecentPhase returns the last interval of each machine.
+func (r *machineRecorder) getRecentPhase() (recent MachinePhase) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, machine := range r.machines {
+		if figures, isFound := computeFigures(machine.samples[max(0, len(machine.samples)-2):], selectPeriod(0, math.MaxInt64)); isFound {
+			recent.Machines = append(recent.Machines, figures)
+		}
 	}
-	machine.totalsByPhase[phaseName].addInterval(previous, sample, roundTrip)
+	return recent
 }
 
 // sumRecentRates sums the last interval of each machine of the cluster.
 func (r *machineRecorder) sumRecentRates() (rates counters, processCount int) {
+	recent := r.getRecentPhase()
+	for _, machine := range recent.Machines {
+		processCount += machine.ProcessCount
+	}
+	return recent.sumClusterRates(), processCount
+}
+
+// formatExtremes names the machines that are closest to a limit.
+func (r *machineRecorder) formatExtremes() (text string) {
+	recent := r.getRecentPhase()
+	if busiest, ratio := recent.findBusiestNode(); ratio > 0 {
+		text += fmt.Sprintf("; %s searches for %.1f times the mean", busiest.Name, ratio)
+	}
+	if generators := recent.selectMachines(false); len(generators) > 0 {
+		text += fmt.Sprintf("; generators have at least %.1f idle and at most %.1f stolen cores", *recent.findLeastIdleGenerator(), findGreatestRate(generators, usageStolen).Rates[usageStolen])
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	rates = counters{}
-	for _, machine := range r.machines {
-		if machine.recentRates != nil && machine.previous.ProcessCount > 0 {
-			processCount += machine.previous.ProcessCount
-			for name, rate := range machine.recentRates {
-				rates[name] += rate
-			}
-		}
+	if nodes := slices.DeleteFunc(slices.Clone(r.machines), func(m *recordedMachine) bool { return m.freeDiskBytes == nil }); len(nodes) > 0 {
+		fullest := slices.MinFunc(nodes, func(a, b *recordedMachine) int { return cmp.Compare(*a.freeDiskBytes, *b.freeDiskBytes) })
+		text += fmt.Sprintf("; %s has %s of disk left for builds", fullest.name, formatMegabytes(int64(*fullest.freeDiskBytes)))
 	}
-	return rates, processCount
+	return text
 }
 
 // isClusterIdle is true if no machine is sampled.
@@ -190,17 +242,26 @@ func (r *machineRecorder) formatRecentRates() string {
 		rates[usageNodes], rates[usageWorkers], rates[usageRouters], rates[usageIdle], rates[usageStolen], rates[usageDiskWrites])
 }
 
+// summarizeIntervals requires that the sampling has ended.
+func (r *machineRecorder) summarizeIntervals(name string, isSelected intervalFilter) MachinePhase {
+	phase := MachinePhase{Name: name}
+	var roundTrips []time.Duration
+	for _, machine := range r.machines {
+		if figures, isFound := computeFigures(machine.samples, isSelected); isFound {
+			phase.Machines, roundTrips = append(phase.Machines, figures), append(roundTrips, figures.peerRoundTrips...)
+		}
+	}
+	phase.PeerRoundTrip = history.SummarizeDurations(roundTrips)
+	return phase
+}
+
 // collectPhases ends the sampling.
 func (r *machineRecorder) collectPhases() (phases []MachinePhase) {
 	r.stopSampling()
 	for _, name := range r.phaseNames {
-		phase := MachinePhase{Name: name}
-		for _, machine := range r.machines {
-			if totals := machine.totalsByPhase[name]; totals != nil {
-				phase.Machines = append(phase.Machines, totals.computeFigures(machine.name))
-			}
+		if phase := r.summarizeIntervals(name, selectPhase(name)); len(phase.Machines) > 0 {
+			phases = append(phases, phase)
 		}
-		phases = append(phases, phase)
 	}
 	return phases
 }

@@ -55,14 +55,20 @@ func (p MachinePhase) formatDifferences() string {
 		slices.SortFunc(machines, func(a, b MachineFigures) int { return cmp.Compare(getValue(a), getValue(b)) })
 		cells = append(cells, fmt.Sprintf("%.1f; %.1f", getValue(machines[(len(machines)-1)/2]), getValue(machines[len(machines)-1])))
 	}
-	var idleCoreCounts []float64
+	if idleCoreCount := p.findLeastIdleGenerator(); idleCoreCount != nil {
+		return strings.Join(cells, "\t") + fmt.Sprintf("\t%.1f\n", *idleCoreCount)
+	}
+	return strings.Join(cells, "\t") + "\tnot measured\n"
+}
+
+// findLeastIdleGenerator returns its idle cores, or nil if no generator has a monitor.
+func (p MachinePhase) findLeastIdleGenerator() (idleCoreCount *float64) {
 	for _, generator := range p.selectMachines(false) {
-		idleCoreCounts = append(idleCoreCounts, generator.Rates[usageIdle])
+		if idleCoreCount == nil || generator.Rates[usageIdle] < *idleCoreCount {
+			idleCoreCount = new(generator.Rates[usageIdle])
+		}
 	}
-	if len(idleCoreCounts) == 0 {
-		return strings.Join(cells, "\t") + "\tnot measured\n"
-	}
-	return strings.Join(cells, "\t") + fmt.Sprintf("\t%.1f\n", slices.Min(idleCoreCounts))
+	return idleCoreCount
 }
 
 // formatServingCores has what nodes, workers and routers used for the live load, before the build and after the last cutover.

@@ -22,6 +22,17 @@ func readProcessStatus(pid int) (procfs.ProcStat, error) {
 	return process.Stat()
 }
 
+// readRunQueueTime returns the time for which the present threads of pid have waited for a core.
+func readRunQueueTime(pid int) (total time.Duration) {
+	threads, _ := procfs.AllThreads(pid) // A process that has exited has none.
+	for _, thread := range threads {
+		if statistics, err := thread.Schedstat(); err == nil {
+			total += time.Duration(statistics.WaitingNanoseconds)
+		}
+	}
+	return total
+}
+
 // processTable maps a process ID to the IDs of its children.
 type processTable map[int][]int
 

@@ -38,6 +38,13 @@ func (p *progressPrinter) printStep(format string, arguments ...any) {
 	p.printLine(fmt.Sprintf(format, arguments...))
 }
 
+// printNote keeps the status of the current step.
+func (p *progressPrinter) printNote(text string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.printLine("  " + text)
+}
+
 // setStatus sets the text that printStatus shows, after a bar of doneCount out of totalCount.
 func (p *progressPrinter) setStatus(doneCount, totalCount uint64, text string) {
 	filled := int(min(doneCount, totalCount) * progressBarWidth / max(totalCount, 1))

@@ -44,7 +44,7 @@ func RunRebuild(ctx context.Context, config Config) (*Result, error) {
 	err = runPinned(ctx, config, cores, func(ctx context.Context, e *environment) error {
 		run := &rebuildRun{environment: e, result: result, monitor: e.startResourceMonitor()}
 		defer run.monitor.stop()
-		run.machines = e.startMachineRecorder(run.monitor)
+		run.machines = e.startMachineRecorder(run.monitor, nil)
 		defer run.machines.stopSampling()
 		err := run.measureRebuild(ctx)
 		if err != nil && result.ReplicaCount > 0 && e.workload != nil {
@@ -67,6 +67,10 @@ type rebuildRun struct {
 	machines *machineRecorder
 	// killedAddress is set once Config.KillsNode has acted.
 	killedAddress string
+	// mayLackMachine, if set, reports whether a machine may be down. Its replicas and its router are then not waited for.
+	mayLackMachine func() bool
+	// lastUnhealthyTimes has, by the address of a node, when it last had an unhealthy replica after the cutover.
+	lastUnhealthyTimes map[string]time.Time
 
 	loadCPU, buildStartCPU, rebuildCPU CPUUsage
 }
@@ -121,9 +125,12 @@ func (r *rebuildRun) measureLoad(ctx context.Context, revocationsPerSecond float
 	r.result.Load = loaded
 	r.workload.MarkPhase("after_load")
 	loadEndTime := time.Now()
-	cluster, err := r.waitUntilSettled(ctx)
+	cluster, isSettled, err := r.waitUntilSettled(ctx, stableMapDuration, idleTimeout, r.machines.isClusterIdle)
 	if err != nil {
-		return fmt.Errorf("describe the cluster: %w", err)
+		return err
+	}
+	if !isSettled {
+		r.result.addNote("the cluster was still busy %s after the load, with %d moves", idleTimeout, cluster.MoveCount)
 	}
 	r.loadCPU, r.result.Load.SettleDuration = r.monitor.readCPUUsage().subtract(startCPU), time.Since(loadEndTime)
 
@@ -137,40 +144,43 @@ func (r *rebuildRun) measureLoad(ctx context.Context, revocationsPerSecond float
 	return nil
 }
 
-// waitUntilSettled keeps the splits, moves and merges that follow the load out of the figures of the main job.
-func (r *rebuildRun) waitUntilSettled(ctx context.Context) (*client.Cluster, error) {
-	r.progress.printStep("Waiting for splits, moves and merges")
-	start, changeTime, mapVersion := time.Now(), time.Now(), uint64(0)
-	for {
-		cluster, err := r.client.GetCluster(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if cluster.MapVersion != mapVersion || cluster.MoveCount > 0 {
-			changeTime, mapVersion = time.Now(), cluster.MapVersion
-			r.progress.printStatus(fmt.Sprintf("%d partitions, %d moves", len(cluster.Partitions), cluster.MoveCount))
-		}
-		if time.Since(changeTime) >= stableMapDuration && r.machines.isClusterIdle() {
-			return cluster, nil
-		}
-		if time.Since(start) > idleTimeout {
-			r.result.addNote("the cluster was still busy %s after the load, with %d moves", idleTimeout, cluster.MoveCount)
-			return cluster, nil
-		}
-		if err := ctxtime.Sleep(ctx, idleSampleInterval); err != nil {
-			return nil, err
-		}
+func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffic) error {
+	var job workload.Job
+	if r.config.NoTraffic {
+		defer callPeriodically(progressInterval, func() { r.progress.printStatus("") })()
+	} else {
+		job.ServeDuration = r.config.Profile.ServeDuration
+		defer r.startTraffic(ctx, traffic)()
 	}
+	if err := r.timeJob(ctx, job); err != nil || r.config.AfterDropDuration == 0 {
+		return err
+	}
+	r.progress.printStep("Dropping %s", initialGeneration)
+	r.workload.MarkPhase(afterDropPhase)
+	if err := r.workload.DropGeneration(ctx, initialGeneration); err != nil {
+		return err
+	}
+	return ctxtime.Sleep(ctx, r.config.AfterDropDuration)
 }
 
-func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffic) error {
+// timeJob fills in Result.Job, as far as the job gets.
+func (r *rebuildRun) timeJob(ctx context.Context, job workload.Job) error {
 	var replicaErr, routerErr, writebackErr error
 	var writeback sync.WaitGroup
 	probeRouters := func() {
+		if r.mayLackMachine != nil && r.mayLackMachine() {
+			r.result.Job.RouterWaits = append(r.result.Job.RouterWaits, 0)
+			r.progress.printStep("Not waiting for every router, since a machine may be down")
+			return
+		}
 		duration, err := r.workload.ProbeAllRouters(ctx)
 		r.result.Job.RouterWaits, routerErr = append(r.result.Job.RouterWaits, duration), cmp.Or(routerErr, err)
 	}
-	job := workload.Job{OnPhase: func(phase workload.Phase) {
+	onPhase := job.OnPhase
+	job.OnPhase = func(phase workload.Phase) {
+		if onPhase != nil {
+			onPhase(phase)
+		}
 		switch phase {
 		case workload.PhaseBuild:
 			r.buildStartCPU = r.monitor.readCPUUsage()
@@ -187,33 +197,19 @@ func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffi
 			}
 			r.rebuildCPU = r.monitor.readCPUUsage().subtract(r.buildStartCPU)
 		}
-	}}
+	}
 	var killErr error
 	job.OnProgress = func(generation client.Generation) {
 		if progress := generation.Progress; r.config.KillsNode && r.killedAddress == "" && progress.BytesDone > progress.BytesTotal/2 {
 			killErr = r.killNode()
 		}
 	}
-	if r.config.NoTraffic {
-		defer callPeriodically(progressInterval, func() { r.progress.printStatus("") })()
-	} else {
-		job.ServeDuration = r.config.Profile.ServeDuration
-		defer r.startTraffic(ctx, traffic)()
-	}
 	timings, err := r.runMainJob(ctx, job)
 	writeback.Wait()
 	figures := &r.result.Job
 	figures.SnapshotBytes, figures.Build, figures.Cutover = timings.SnapshotBytes, timings.Build, timings.Cutover
 	figures.CreateToCutover, figures.Rollback, figures.SecondCutover = timings.Rebuild, timings.Rollback, timings.SecondCutover
-	if err := cmp.Or(err, killErr, replicaErr, routerErr, writebackErr); err != nil || r.config.AfterDropDuration == 0 {
-		return err
-	}
-	r.progress.printStep("Dropping %s", initialGeneration)
-	r.workload.MarkPhase(afterDropPhase)
-	if err := r.workload.DropGeneration(ctx, initialGeneration); err != nil {
-		return err
-	}
-	return ctxtime.Sleep(ctx, r.config.AfterDropDuration)
+	return cmp.Or(err, killErr, replicaErr, routerErr, writebackErr)
 }
 
 func (r *rebuildRun) killNode() error {
@@ -232,13 +228,14 @@ func (r *rebuildRun) killNode() error {
 // look, the wait is zero. A wait over replicaTimeout breaks a guard, and lets the job continue.
 func (r *rebuildRun) waitUntilReplicasAnswer(ctx context.Context) (time.Duration, error) {
 	start := time.Now()
+	r.lastUnhealthyTimes = map[string]time.Time{}
 	var healthErr error
 	for waited := time.Duration(0); waited <= replicaTimeout; waited = time.Since(start) {
 		if healthErr = r.checkReplicasHealthy(ctx); healthErr == nil {
 			return waited, nil
 		}
 		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
-			return 0, err
+			return time.Since(start), err
 		}
 	}
 	r.result.addNote("%s after the cutover: %v", replicaTimeout, healthErr)
@@ -250,11 +247,12 @@ func (r *rebuildRun) checkReplicasHealthy(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	countsByState := map[string]int{}
+	countsByState, skipsUnreachable := map[string]int{}, r.mayLackMachine != nil && r.mayLackMachine()
 	for _, partition := range cluster.Partitions {
 		for _, replica := range partition.Replicas {
-			if !replica.Healthy && replica.Address != r.killedAddress {
+			if !replica.Healthy && replica.Address != r.killedAddress && (!skipsUnreachable || replica.State != "unreachable") {
 				countsByState[replica.State]++
+				r.lastUnhealthyTimes[replica.Address] = time.Now()
 			}
 		}
 	}

@@ -23,6 +23,8 @@ type LoadFigures struct {
 	Duration           time.Duration     `json:"duration_ns"`
 	MegabytesPerSecond float64           `json:"mb_per_second"`
 	Revocations        RevocationFigures `json:"revocations"`
+	// MissingDocumentCount is not 0 if the load has timed out.
+	MissingDocumentCount int `json:"missing_documents,omitempty"`
 	// SettleDuration runs from the end of the indexing until splits, moves and merges have ended. Only RunRebuild waits for that.
 	SettleDuration time.Duration `json:"settle_ns,omitempty"`
 }
@@ -124,6 +126,9 @@ func (r *Result) computeVerdict() {
 	if count := r.Profile.TrafficCoreCount; count != 0 && count < r.Profile.CoreCount {
 		r.NoRateReasons = append(r.NoRateReasons, fmt.Sprintf("the live load was that of %d cores", count))
 	}
+	if count := r.Load.MissingDocumentCount; count > 0 {
+		r.NoRateReasons = append(r.NoRateReasons, fmt.Sprintf("the load timed out before its last %d documents", count))
+	}
 	if r.Profile.OmitsStalls {
 		r.NoRateReasons = append(r.NoRateReasons, "a baseline without stalls has the reduced live load of a run with them")
 	}
@@ -133,7 +138,9 @@ func (r *Result) computeVerdict() {
 	if ratio := float64(r.Job.SnapshotBytes) / float64(r.Load.TextBytes); math.Abs(ratio-1) > snapshotTolerance {
 		r.NoRateReasons = append(r.NoRateReasons, fmt.Sprintf("the cluster reported a snapshot of %.2f times the loaded text", ratio))
 	}
-	r.Job.Rebuild = r.Job.CreateToCutover + max(r.Job.ReplicaWait, r.Job.LatencyWait)
+	if r.Job.CreateToCutover > 0 {
+		r.Job.Rebuild = r.Job.CreateToCutover + max(r.Job.ReplicaWait, r.Job.LatencyWait)
+	}
 	r.RawRate = getMegabyteRate(r.Job.SnapshotBytes, r.Job.Rebuild) / float64(r.Profile.CoreCount)
 	if r.Resources != nil {
 		r.CPURate = getMegabyteRate(r.Job.SnapshotBytes, r.Resources.RebuildCPU.getClusterTime())

@@ -2,8 +2,10 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/client"
@@ -13,6 +15,11 @@ import (
 
 // probeOrgCount organizations outside the corpus spread the probe over the partitions.
 const probeOrgCount = 256
+
+// A probe beyond maxProbesInFlight counts as failed, which leaves the process open files for its other work.
+const maxProbesInFlight = 8192
+
+var errTooManyProbes = errors.New("too many probes are in flight")
 
 // RevocationFigures describes the revocations of a probe.
 type RevocationFigures struct {
@@ -38,6 +45,7 @@ func startProbe(ctx context.Context, ratePerSecond float64, revoke func(number i
 	var mutex sync.Mutex // protects latencies and failedCount
 	var latencies []time.Duration
 	var failedCount int
+	var inFlightCount atomic.Int64
 	var requests sync.WaitGroup
 	scheduling, stopScheduling := context.WithCancel(ctx)
 	requests.Go(func() {
@@ -46,7 +54,11 @@ func startProbe(ctx context.Context, ratePerSecond float64, revoke func(number i
 			startedCount++
 			number := startedCount
 			requests.Go(func() {
-				err := revoke(number)
+				err := errTooManyProbes
+				if inFlightCount.Add(1) <= maxProbesInFlight {
+					err = revoke(number)
+				}
+				inFlightCount.Add(-1)
 				latency := time.Since(start) - offset
 				mutex.Lock()
 				defer mutex.Unlock()

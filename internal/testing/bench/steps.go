@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/genswitch/genswitch/client"
@@ -37,8 +38,8 @@ func (e *environment) loadCorpus(ctx context.Context) (workload.LoadProgress, er
 	e.progress.printStep("Loading %d documents of %d organizations", source.GetDocumentCount(), len(source.GetOrgs()))
 	defer callPeriodically(progressInterval, func() { e.progress.printStatus("") })()
 	options := workload.LoadOptions{
-		IsSequential: e.config.Profile.Mix == workload.HelpdeskMix,
-		Parallelism:  max(minLoadParallelism, e.config.Profile.CoreCount), QueriesPerSecond: e.config.LoadQueriesPerSecond,
+		Timeout: e.config.LoadTimeout, IsSequential: e.config.Profile.Mix == workload.HelpdeskMix,
+		Parallelism: max(minLoadParallelism, e.config.Profile.CoreCount), QueriesPerSecond: e.config.LoadQueriesPerSecond,
 	}
 	options.OnProgress = func(p workload.LoadProgress) {
 		e.progress.setStatus(uint64(p.DocumentsDone), uint64(p.DocumentsTotal),
@@ -49,14 +50,26 @@ func (e *environment) loadCorpus(ctx context.Context) (workload.LoadProgress, er
 		return loaded, fmt.Errorf("load the corpus: %w", err)
 	}
 	e.progress.printStep("Loaded %.0f MB in %.1f s", float64(loaded.TextBytes)/bytesPerMegabyte, loaded.Elapsed.Seconds())
-	return loaded, e.waitUntilIndexed(ctx, initialGeneration)
+	if loaded.DocumentsDone < loaded.DocumentsTotal {
+		e.progress.printStep("The load has timed out after %d of %d documents", loaded.DocumentsDone, loaded.DocumentsTotal)
+	}
+	if e.config.indexTimeout == 0 {
+		return loaded, e.waitUntilIndexed(ctx, initialGeneration)
+	}
+	indexCtx, cancel := context.WithTimeout(ctx, e.config.indexTimeout)
+	defer cancel()
+	if err := e.waitUntilIndexed(indexCtx, initialGeneration); err != nil {
+		e.progress.printStep("Continuing, although not every replica has indexed the load: %v", err)
+	}
+	return loaded, ctx.Err()
 }
 
 // loadWithRevocations is loadCorpus with a probe of the latency of revocations.
 func (e *environment) loadWithRevocations(ctx context.Context, revocationsPerSecond float64) (LoadFigures, error) {
 	stopProbe := startRevocationProbe(ctx, e.client, revocationsPerSecond)
 	loaded, err := e.loadCorpus(ctx)
-	return LoadFigures{TextBytes: loaded.TextBytes, Duration: loaded.Elapsed, MegabytesPerSecond: getMegabyteRate(loaded.TextBytes, loaded.Elapsed), Revocations: stopProbe()}, err
+	return LoadFigures{TextBytes: loaded.TextBytes, Duration: loaded.Elapsed, MegabytesPerSecond: getMegabyteRate(loaded.TextBytes, loaded.Elapsed), Revocations: stopProbe(),
+		MissingDocumentCount: loaded.DocumentsTotal - loaded.DocumentsDone}, err
 }
 
 // waitUntilIndexed returns once the generation with a name has indexed the acknowledged writes.
@@ -70,6 +83,28 @@ func (e *environment) waitUntilIndexed(ctx context.Context, name string) error {
 		e.showBuildProgress(*generation)
 		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
 			return err
+		}
+	}
+}
+
+// waitUntilSettled keeps the splits, moves and merges that follow the load out of the figures of the main job.
+func (e *environment) waitUntilSettled(ctx context.Context, stableDuration, timeout time.Duration, isIdle func() bool) (_ *client.Cluster, isSettled bool, _ error) {
+	e.progress.printStep("Waiting for splits, moves and merges")
+	start, changeTime, mapVersion := time.Now(), time.Now(), uint64(0)
+	for {
+		cluster, err := e.client.GetCluster(ctx)
+		if err != nil {
+			return nil, false, fmt.Errorf("describe the cluster: %w", err)
+		}
+		if cluster.MapVersion != mapVersion || cluster.MoveCount > 0 {
+			changeTime, mapVersion = time.Now(), cluster.MapVersion
+			e.progress.printStatus(fmt.Sprintf("%d partitions, %d moves", len(cluster.Partitions), cluster.MoveCount))
+		}
+		if isSettled = time.Since(changeTime) >= stableDuration && isIdle(); isSettled || time.Since(start) > timeout {
+			return cluster, isSettled, nil
+		}
+		if err := ctxtime.Sleep(ctx, idleSampleInterval); err != nil {
+			return nil, false, err
 		}
 	}
 }
@@ -106,7 +141,12 @@ func (e *environment) startReportedTraffic(traffic workload.Traffic) (stop func(
 // runMainJob runs job and shows its progress. job.OnPhase may be nil.
 func (e *environment) runMainJob(ctx context.Context, job workload.Job) (workload.JobTimings, error) {
 	onPhase, onProgress := job.OnPhase, job.OnProgress
-	job.Generation, job.SchemeJSON = newGeneration, e.config.SchemeJSON
+	previousGeneration := initialGeneration
+	if job.Generation != "" {
+		previousGeneration = "the previous generation"
+	}
+	job.Generation, job.SchemeJSON = cmp.Or(job.Generation, newGeneration), e.config.SchemeJSON
+	names := strings.NewReplacer(newGeneration, job.Generation, initialGeneration, previousGeneration)
 	job.OnProgress = func(generation client.Generation) {
 		e.showBuildProgress(generation)
 		if onProgress != nil {
@@ -114,7 +154,7 @@ func (e *environment) runMainJob(ctx context.Context, job workload.Job) (workloa
 		}
 	}
 	job.OnPhase = func(phase workload.Phase) {
-		e.progress.printStep("%s", phaseDescriptions[phase])
+		e.progress.printStep("%s", names.Replace(phaseDescriptions[phase]))
 		if onPhase != nil {
 			onPhase(phase)
 		}
@@ -142,13 +182,21 @@ func (e *environment) showBuildProgress(generation client.Generation) {
 
 // checkHistory reads everything back and checks the history. The traffic must have stopped.
 func (e *environment) checkHistory(ctx context.Context) (*history.Report, error) {
-	if len(e.config.PeerProcessIDs) == 0 {
-		e.progress.printStep("Reading back what was written")
-		if err := e.workload.Audit(ctx); err != nil {
-			return nil, fmt.Errorf("audit: %w", err)
-		}
+	if err := e.auditWrites(ctx); err != nil {
+		return nil, err
 	}
 	return e.checkRecordedAnswers(ctx)
+}
+
+func (e *environment) auditWrites(ctx context.Context) error {
+	if len(e.config.PeerProcessIDs) > 0 {
+		return nil
+	}
+	e.progress.printStep("Reading back what was written")
+	if err := e.workload.Audit(ctx); err != nil {
+		return fmt.Errorf("audit: %w", err)
+	}
+	return nil
 }
 
 // checkRecordedAnswers closes the workload. It sends no request to the cluster, and outlasts ctx, since the check cannot be repeated.

@@ -77,21 +77,12 @@ func formatPhases(phases []history.PhaseFigures) string {
 }
 
 func (r *Result) formatSetup() string {
-	p, job := r.Profile, r.Job
+	p := r.Profile
 	text := fmt.Sprintf("Profile\t%s: %d documents, %d organizations, corpus %s, seed %d\n", p.Name, p.DocumentCount, p.OrgCount, r.Corpus, r.Seed) +
 		fmt.Sprintf("Cluster\t%d nodes, %d routers, %d partitions of %d replicas, %d cores\n", p.NodeCount, p.RouterCount, p.PartitionCount, r.ReplicaCount, p.CoreCount) +
 		fmt.Sprintf("Load\t%s in %s: %.1f MB/s, then %s until the cluster was idle\n",
 			formatMegabytes(r.Load.TextBytes), formatDuration(r.Load.Duration), r.Load.MegabytesPerSecond, formatDuration(r.Load.SettleDuration)) +
-		fmt.Sprintf("Rebuild\t%s in %s: build %s, gate and cutover %s, then %s until replicas and latency were in order\n",
-			formatMegabytes(job.SnapshotBytes), formatDuration(job.Rebuild), formatDuration(job.Build), formatDuration(job.Cutover),
-			formatDuration(job.Rebuild-job.CreateToCutover)) +
-		job.Writeback.formatRow() +
-		fmt.Sprintf("Switches\trollback %s, second cutover %s\n", formatDuration(job.Rollback), formatDuration(job.SecondCutover))
-	var waits []string
-	for _, wait := range job.RouterWaits {
-		waits = append(waits, formatDuration(wait))
-	}
-	text += fmt.Sprintf("All routers\thad answered %s after the three switches\n", strings.Join(waits, ", "))
+		r.Job.formatRows()
 	if r.Restart != nil {
 		text += fmt.Sprintf("Restart\thealthy %s after the kill, both generations current after %s\n", formatDuration(r.Restart.Healthy), formatDuration(r.Restart.Current))
 	}
@@ -105,6 +96,19 @@ func (r *Result) formatSetup() string {
 		text += "Note\t" + note + "\n"
 	}
 	return text
+}
+
+func (job *JobFigures) formatRows() string {
+	text := fmt.Sprintf("Rebuild\t%s in %s: build %s, gate and cutover %s, then %s until replicas and latency were in order\n",
+		formatMegabytes(job.SnapshotBytes), formatDuration(job.Rebuild), formatDuration(job.Build), formatDuration(job.Cutover),
+		formatDuration(job.Rebuild-job.CreateToCutover)) +
+		job.Writeback.formatRow() +
+		fmt.Sprintf("Switches\trollback %s, second cutover %s\n", formatDuration(job.Rollback), formatDuration(job.SecondCutover))
+	var waits []string
+	for _, wait := range job.RouterWaits {
+		waits = append(waits, formatDuration(wait))
+	}
+	return text + fmt.Sprintf("All routers\thad answered %s after the three switches\n", strings.Join(waits, ", "))
 }
 
 func (r *Result) formatResources() string {
@@ -167,8 +171,12 @@ func (r *Result) formatRates() string {
 		}
 		text += fmt.Sprintf("Rebuild cost: %.1f MB per CPU-second, all replicas, %s\n", r.CPURate, scope)
 	}
+	return text + r.formatRebuildRate()
+}
+
+func (r *Result) formatRebuildRate() string {
 	if r.RebuildRate != nil {
-		return text + fmt.Sprintf("Rebuild rate: %.2f MB/s per core\n", *r.RebuildRate)
+		return fmt.Sprintf("Rebuild rate: %.2f MB/s per core\n", *r.RebuildRate)
 	}
-	return text + fmt.Sprintf("Raw figure, not a rebuild rate: %.2f MB/s per core\nRebuild rate: none, because %s\n", r.RawRate, strings.Join(r.NoRateReasons, "; "))
+	return fmt.Sprintf("Raw figure, not a rebuild rate: %.2f MB/s per core\nRebuild rate: none, because %s\n", r.RawRate, strings.Join(r.NoRateReasons, "; "))
 }

@@ -3,16 +3,12 @@ package bench
 import (
 	"context"
 	"fmt"
-	"regexp"
-	"strconv"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 )
 
 const writebackPollInterval = 500 * time.Millisecond
-
-var unsyncedBytesPattern = regexp.MustCompile(`(?m)^genswitch_node_unsynced_index_bytes (\S+)$`)
 
 // Writeback is the disk work that a build has left for after the cutover.
 type Writeback struct {
@@ -41,16 +37,12 @@ func (r *rebuildRun) sumUnsyncedBytes(ctx context.Context) (sum int64, _ error) 
 		if node.Address == r.killedAddress {
 			continue
 		}
-		text, err := fetchURL(ctx, "http://"+node.MetricsAddress+"/metrics")
-		var byteCount float64
-		// A release without the metric syncs each file before it uses it.
-		if match := unsyncedBytesPattern.FindSubmatch(text); err == nil && match != nil {
-			byteCount, err = strconv.ParseFloat(string(match[1]), 64)
-		}
+		metrics, err := fetchMetrics(ctx, node.MetricsAddress)
 		if err != nil {
 			return 0, fmt.Errorf("read the unsynced bytes of %s: %w", node.Name, err)
 		}
-		sum += int64(byteCount)
+		// A release without the metric syncs each file before it uses it.
+		sum += int64(metrics["genswitch_node_unsynced_index_bytes"])
 	}
 	return sum, nil
 }

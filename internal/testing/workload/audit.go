@@ -20,7 +20,7 @@ const (
 	// sampleReadCount is the number of GETs of documents that are drawn uniformly.
 	sampleReadCount = 1000
 
-	// The audit keeps auditReadsPerRouter requests in flight, within these limits.
+	// The audit keeps auditReadsPerRouter requests in flight, within these limits. The upper one triples with several generators.
 	auditReadsPerRouter                      = 4
 	minAuditParallelism, maxAuditParallelism = 32, 128
 	feedPageSize                             = 500
@@ -33,7 +33,7 @@ const (
 // With several generators, each does so for its own organizations.
 func (w *Workload) Audit(ctx context.Context) error {
 	readers, ctx := errgroup.WithContext(ctx)
-	readers.SetLimit(min(max(auditReadsPerRouter*len(w.routers), minAuditParallelism), maxAuditParallelism))
+	readers.SetLimit(min(max(auditReadsPerRouter*len(w.routers), minAuditParallelism), maxAuditParallelism*min(w.events.shardCount, 3)))
 	readers.Go(func() error {
 		_, err := callFollowers[Empty](ctx, &w.followers, "Audit", Empty{})
 		return err

@@ -16,7 +16,7 @@ type clockOffset struct {
 	min, max    time.Duration
 	readingTime history.Time
 	hasReading  bool
-	// A clock has stepped by up to stepSize before stepTime, as when a virtual machine is suspended.
+	// A clock has stepped by up to stepSize by stepTime, as when a virtual machine is suspended.
 	stepSize time.Duration
 	stepTime history.Time
 }
@@ -39,7 +39,7 @@ func (c *clockOffset) addReading(start, followerTime, end history.Time) (isConsi
 // getBounds returns the least and the greatest possible offset at followerTime.
 func (c *clockOffset) getBounds(followerTime history.Time) (minOffset, maxOffset time.Duration) {
 	margin := time.Duration(maxClockDrift * float64((followerTime - c.readingTime).Abs()))
-	if followerTime < c.stepTime {
+	if followerTime <= c.stepTime {
 		margin += c.stepSize
 	}
 	return c.min - margin, c.max + margin

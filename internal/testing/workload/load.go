@@ -32,6 +32,8 @@ const (
 type LoadOptions struct {
 	// Parallelism is the number of bulk requests in flight, from all generators. The default is 8.
 	Parallelism int
+	// Timeout, if not 0, is the time after which no further documents are sent. The traffic and the check allow for those that are missing.
+	Timeout time.Duration
 	// IsSequential loads one organization after another.
 	IsSequential bool
 	// QueriesPerSecond, if positive, is the rate of checked queries during the load. It requires a single generator.
@@ -65,15 +67,19 @@ func (w *Workload) Load(ctx context.Context, options LoadOptions) (LoadProgress,
 		}
 	}
 	options.Parallelism = cmp.Or(options.Parallelism, defaultLoadParallelism)
+	isLate := func() bool { return options.Timeout > 0 && time.Since(start) > options.Timeout }
 	if len(w.followers.members) > 0 {
-		err := w.distributeLoad(ctx, options, addProgress)
+		err := w.distributeLoad(ctx, options, isLate, addProgress)
 		return progress, err
 	}
 	var loaded loadedSample
 	if options.QueriesPerSecond > 0 {
 		defer w.startLoadQueries(ctx, options.QueriesPerSecond, &loaded)()
 	}
-	err := w.loadConcurrently(ctx, options.Parallelism, w.events.listInitialBlocks(w.getBlockDocumentCount(), options.IsSequential), func(b *batch) {
+	blocks := func(yield func([]event) bool) {
+		w.events.listInitialBlocks(w.getBlockDocumentCount(), options.IsSequential)(func(block []event) bool { return !isLate() && yield(block) })
+	}
+	err := w.loadConcurrently(ctx, options.Parallelism, blocks, func(b *batch) {
 		if b.documentCount > 0 {
 			loaded.addDocument(b.lastDocument)
 		}
@@ -247,7 +253,7 @@ func (w *Workload) sendBatch(ctx context.Context, b *batch) error {
 			}
 		}
 	}
-	// With several generators, recordCompleteLoad does this in the history of the documents' owner.
+	// With several generators, recordLoadedRanges does this in the history of the documents' owner.
 	if len(load.Documents) > 0 && w.events.shardCount == 1 {
 		w.recorder.AddRecord(history.Record{Load: &load})
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,7 +20,7 @@ const (
 
 // distributeLoad is Load for a leader with followers. The followers load the documents of all organizations, each at its own
 // pace, and leave the leader's cores and connections to its probe of revocations.
-func (w *Workload) distributeLoad(ctx context.Context, options LoadOptions, addProgress func(LoadProgress)) error {
+func (w *Workload) distributeLoad(ctx context.Context, options LoadOptions, isLate func() bool, addProgress func(LoadProgress)) error {
 	workers, workerCtx := errgroup.WithContext(ctx)
 	workers.Go(func() error { return w.loadMemberships(workerCtx) })
 	workers.Go(func() error {
@@ -27,6 +28,8 @@ func (w *Workload) distributeLoad(ctx context.Context, options LoadOptions, addP
 		return err
 	})
 	blockDocumentCount, workerIndex := w.getBlockDocumentCount(), 0
+	var mutex sync.Mutex
+	loadedRanges := make([][]history.DocumentRange, w.events.shardCount)
 	// Each shard has its own queue and its share of the requests in flight, so a slow organization delays only one shard.
 	for index := range w.events.shardCount {
 		shard := selectOrgs(w.events.orgs, Shard{index, w.events.shardCount})
@@ -40,24 +43,32 @@ func (w *Workload) distributeLoad(ctx context.Context, options LoadOptions, addP
 		for range workerCount {
 			f := w.followers.members[workerIndex%len(w.followers.members)]
 			workerIndex++
-			workers.Go(func() error { return f.loadQueuedRanges(workerCtx, queue, addProgress) })
+			workers.Go(func() error {
+				for chunk := range queue {
+					if isLate() {
+						break
+					}
+					var progress LoadProgress
+					if err := f.callMethod(workerCtx, "LoadRanges", chunk, &progress); err != nil {
+						return err
+					}
+					addProgress(progress)
+					mutex.Lock()
+					loadedRanges[index] = append(loadedRanges[index], chunk...)
+					mutex.Unlock()
+				}
+				return nil
+			})
 		}
 	}
 	if err := workers.Wait(); err != nil {
 		return err
 	}
-	w.recordCompleteLoad()
-	_, err := callFollowers[Empty](ctx, &w.followers, "RecordCompleteLoad", Empty{})
-	return err
-}
-
-func (f *follower) loadQueuedRanges(ctx context.Context, queue <-chan []history.DocumentRange, addProgress func(LoadProgress)) error {
-	for ranges := range queue {
-		var progress LoadProgress
-		if err := f.callMethod(ctx, "LoadRanges", ranges, &progress); err != nil {
+	w.recordLoadedRanges(loadedRanges[0])
+	for index, f := range w.followers.members {
+		if err := f.callMethod(ctx, "RecordLoadedRanges", loadedRanges[index+1], new(Empty)); err != nil {
 			return err
 		}
-		addProgress(progress)
 	}
 	return nil
 }
@@ -67,14 +78,10 @@ func (w *Workload) loadMemberships(ctx context.Context) error {
 	return w.loadConcurrently(ctx, defaultLoadParallelism, w.events.listMembershipBlocks(), func(*batch) {})
 }
 
-// recordCompleteLoad records that the cluster has acknowledged every document of this generator's organizations, whichever generator
-// sent it. The sender's history has each attempt with another result than "applied". No other call has concerned the documents yet.
-func (w *Workload) recordCompleteLoad() {
-	load := history.Load{Call: history.Call{End: w.recorder.GetTime(), Outcome: history.OutcomeOK}}
-	for _, org := range w.events.ownOrgs {
-		load.Documents = append(load.Documents, history.DocumentRange{First: history.DocumentIndex(org.FirstDocument), Count: int32(org.DocumentCount)})
-	}
-	w.recorder.AddRecord(history.Record{Load: &load})
+// recordLoadedRanges records that the cluster has acknowledged these documents of this generator's organizations, whichever generator
+// sent them. The sender's history has each attempt with another result than "applied". No other call has concerned the documents yet.
+func (w *Workload) recordLoadedRanges(ranges []history.DocumentRange) {
+	w.recorder.AddRecord(history.Record{Load: &history.Load{Call: history.Call{End: w.recorder.GetTime(), Outcome: history.OutcomeOK}, Documents: ranges}})
 }
 
 func (s *generatorService) LoadMemberships(Empty, *Empty) error {
@@ -89,7 +96,7 @@ func (s *generatorService) LoadRanges(ranges []history.DocumentRange, progress *
 	})
 }
 
-func (s *generatorService) RecordCompleteLoad(Empty, *Empty) error {
-	s.getWorkload().recordCompleteLoad()
+func (s *generatorService) RecordLoadedRanges(ranges []history.DocumentRange, _ *Empty) error {
+	s.getWorkload().recordLoadedRanges(ranges)
 	return nil
 }

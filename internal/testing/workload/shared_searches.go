@@ -43,35 +43,40 @@ func (s *generatorService) TakeSharedSearches(_ Empty, reply *SharedSearches) er
 	return nil
 }
 
-// keepSharedSearchesRecorded copies the searches of f to the leader's history, which has the organization's writes,
-// until ctx ends and once more after that.
+// keepSharedSearchesRecorded copies the searches of f to the leader's history, which has the organization's writes, until
+// ctx ends and once more after that. It converts searches only after a further reading, which shows a step of the clock before their end.
 func (w *Workload) keepSharedSearchesRecorded(ctx context.Context, f *follower) error {
+	var pending []history.Search
 	for {
 		isLast := ctx.Err() != nil
-		if err := w.recordSharedSearches(context.WithoutCancel(ctx), f); err != nil || isLast {
+		taken, err := w.takeSharedSearches(context.WithoutCancel(ctx), f)
+		if err != nil {
 			return err
+		}
+		for i := range pending {
+			growth := f.clockOffset.convertSearch(&pending[i])
+			w.recorder.AddRecord(history.Record{Search: &pending[i]})
+			w.mutex.Lock()
+			w.counters.ClockUncertainties.addSample(growth)
+			w.mutex.Unlock()
+		}
+		if pending = taken; isLast && len(pending) == 0 {
+			return nil
 		}
 		ctxtime.TrySleep(ctx, sharedSearchInterval)
 	}
 }
 
-func (w *Workload) recordSharedSearches(ctx context.Context, f *follower) error {
+func (w *Workload) takeSharedSearches(ctx context.Context, f *follower) ([]history.Search, error) {
 	ctx, cancel := context.WithTimeout(ctx, notifyTimeout)
 	defer cancel()
 	var reply SharedSearches
 	start := w.recorder.GetTime()
 	if err := f.callMethod(ctx, "TakeSharedSearches", Empty{}, &reply); err != nil {
-		return err
+		return nil, err
 	}
 	if !f.clockOffset.addReading(start, reply.Time, w.recorder.GetTime()) {
 		w.logger.Warn("a generator's clock has stepped against the leader's", "address", f.address, "total_step", f.clockOffset.stepSize)
 	}
-	for i := range reply.Searches {
-		growth := f.clockOffset.convertSearch(&reply.Searches[i])
-		w.recorder.AddRecord(history.Record{Search: &reply.Searches[i]})
-		w.mutex.Lock()
-		w.counters.ClockUncertainties.addSample(growth)
-		w.mutex.Unlock()
-	}
-	return nil
+	return reply.Searches, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
@@ -57,15 +58,18 @@ func TestConvertedSearchContainsItsRealIntervalAndLittleMore(t *testing.T) {
 		drawDelay := func() time.Duration { return minDelay + time.Duration(random.ExpFloat64()*float64(meanExtraDelay)) }
 		var offset clockOffset
 		var growths []time.Duration
+		stepCount, previousEnd := 0, time.Second
 		for now := time.Second; now < time.Minute; now += sharedSearchInterval {
 			readingTime := now + drawDelay()
 			if readingTime > stepTime {
 				readingTime = max(readingTime, stepTime+step)
 			}
-			start, end, isAfterStep := now-searchDuration, now, step > 0 && now <= stepTime+step && readingTime > stepTime
 			replyTime := readingTime + drawDelay()
-			require.Equal(t, !isAfterStep, offset.addReading(now, readFollowerClock(readingTime), replyTime), "seed %d at %s", seed, now)
-			now = replyTime
+			if !offset.addReading(now, readFollowerClock(readingTime), replyTime) {
+				stepCount++
+			}
+			start, end := previousEnd-searchDuration, previousEnd
+			now, previousEnd = replyTime, readingTime
 
 			search := history.Search{Call: history.Call{Scheduled: readFollowerClock(start), Start: readFollowerClock(start), End: readFollowerClock(end)}}
 			latency := search.End - search.Scheduled
@@ -74,6 +78,7 @@ func TestConvertedSearchContainsItsRealIntervalAndLittleMore(t *testing.T) {
 			require.GreaterOrEqual(t, search.End, end, "seed %d", seed)
 			require.Equal(t, latency, search.End-search.Scheduled)
 		}
+		require.EqualValues(t, seed%2, stepCount)
 		require.Less(t, history.SummarizeDurations(growths).P50, 2*time.Millisecond, "the mean round trip is over 6 ms")
 	}
 }
@@ -101,38 +106,41 @@ func TestQueriesOfFollowersShowDefectsInTheLargestOrganization(t *testing.T) {
 
 // runFollowerQueries returns the verdict on the leader's history.
 func runFollowerQueries(t *testing.T, bug fault.Bug) *history.Report {
-	const roundCount, eventsPerRound, queriesPerRound = 20, 40, 30
-	planPath, path := filepath.Join(t.TempDir(), "plan"), filepath.Join(t.TempDir(), "history")
-	require.NoError(t, fault.WritePlan(planPath, fault.Plan{Bugs: []fault.Bug{bug}}))
-	cluster := testcluster.Start(t, localcluster.Config{NodeCount: 3, RouterCount: 2, PartitionCount: 1,
-		Environment: func(string) []string { return []string{fault.PlanFileVariable + "=" + planPath} }})
+	const documentCount, eventCount, queryCount = 40, 400, 600
+	path := filepath.Join(t.TempDir(), "history")
+	cluster := testcluster.Start(t, localcluster.Config{NodeCount: 3, RouterCount: 2, PartitionCount: 1})
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.SetFaults(fault.Plan{Bugs: []fault.Bug{bug}}))
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	address, _ := startGenerator(t, cluster.Token)
 	w, err := New(ctx, Config{RouterURLs: cluster.GetRouterURLs(), Token: cluster.Token, Seed: 1, HistoryPath: path, GeneratorAddresses: []string{address},
-		Corpus: history.Corpus{Synthetic: &corpus.Config{Seed: 1, OrgDocumentCounts: []int{40, 1}, MeanBytes: 500}}})
+		Corpus: history.Corpus{Synthetic: &corpus.Config{Seed: 1, OrgDocumentCounts: []int{documentCount, 1}, MeanBytes: 500}}})
 	require.NoError(t, err)
 	_, err = w.Load(ctx, LoadOptions{})
 	require.NoError(t, err)
 	org := &w.events.orgs[sharedOrg]
 	notifyFollowers[Empty](&w.followers, "StartTraffic", Traffic{QueryClientCount: 1, SuspensionPeriod: time.Hour})
-	for range roundCount {
-		for i := range eventsPerRound {
-			next, late := []func(*orgLayout) (event, *event){w.events.drawEdit, w.events.drawPermissionChange}[i%2](org)
-			if w.sendEvent(ctx, &next, 0); late != nil {
-				w.sendEvent(ctx, late, 0)
-			}
-		}
-		for queryCount := w.GetCounters().Queries + queriesPerRound; w.GetCounters().Queries < queryCount; {
-			require.NoError(t, ctx.Err())
-			time.Sleep(sharedSearchInterval)
-		}
+	for i := range eventCount {
+		next, _ := []func(*orgLayout) (event, *event){w.events.drawEdit, w.events.drawPermissionChange}[i%2](org)
+		w.sendEvent(ctx, &next, 0)
+	}
+	for offset := range documentCount {
+		document := w.SelectDocument(sharedOrg, offset)
+		late := document.NewPut()
+		require.NoError(t, []func() ScriptedWrite{document.NewPut, document.NewDelete}[offset%2]().SendUntilAcknowledged(ctx))
+		require.NoError(t, late.SendUntilAcknowledged(ctx))
+	}
+	require.NoError(t, w.SelectDocument(sharedOrg, 0).NewReaderRemoval().SendUntilAcknowledged(ctx))
+	for finalCount := w.GetCounters().Queries + queryCount; w.GetCounters().Queries < finalCount; {
+		require.NoError(t, ctxtime.Sleep(ctx, sharedSearchInterval))
 	}
 	notifyFollowers[Empty](&w.followers, "StopTraffic", Empty{})
 	_, err = w.CloseAndCheck(ctx)
 	require.NoError(t, err)
 	report, err := history.CheckFile(path)
 	require.NoError(t, err)
-	require.Greater(t, report.Figures.LargestOrgQueries.Count, roundCount*queriesPerRound/2)
+	require.Greater(t, report.Figures.LargestOrgQueries.Count, queryCount/2)
 	return report
 }
