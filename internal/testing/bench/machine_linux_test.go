@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"context"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,4 +48,19 @@ func TestServingCoresOmitPhaseBoundariesRestartsAndGenerators(t *testing.T) {
 	}
 	require.False(t, r.isClusterIdle())
 	require.Equal(t, "Cores for the live load, of 16: 4.00 with one generation\n", formatServingCores(r.collectPhases(), 16))
+}
+
+func TestMonitorTimesRoundTripsToItsPeer(t *testing.T) {
+	peer := httptest.NewServer(new(MachineMonitor).NewHandler())
+	defer peer.Close()
+	monitor := &MachineMonitor{ProbeDirectory: t.TempDir(), PeerAddress: peer.Listener.Addr().String()}
+	ctx, cancel := context.WithCancel(t.Context())
+	var prober sync.WaitGroup
+	defer prober.Wait()
+	defer cancel()
+	prober.Go(func() { monitor.ProbePeer(ctx) })
+	require.Eventually(t, func() bool {
+		sample, err := monitor.takeSample(ctx)
+		return err == nil && len(sample.PeerRoundTrips) > 0 && sample.PeerRoundTrips[0] > 0
+	}, time.Minute, peerProbeInterval)
 }

@@ -4,8 +4,13 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/testing/bench"
 	"github.com/genswitch/genswitch/internal/testing/testcluster"
@@ -58,4 +63,32 @@ wait 2h`)
 	if expected := result.Report.Figures.Queries.Count; queryCount == 0 || queryCount != expected || len(result.Generations) == 0 {
 		t.Errorf("the seconds have %d of %d queries, and there are %d generation samples", queryCount, expected, len(result.Generations))
 	}
+}
+
+func TestUnattendedScriptKeepsTheFiguresOfAJobThatTimesOut(t *testing.T) {
+	testcluster.MarkLongTest(t)
+	testcluster.RunInParallel(t)
+	directory := t.TempDir()
+	stepsPath, resultPath := filepath.Join(directory, "steps"), filepath.Join(directory, "result.json")
+	require.NoError(t, os.WriteFile(stepsPath, []byte("settle 1ms\njob g2 1h 1ms\ndrop\nserve 1/2 2s\njob g3 1s 10m\n"), 0o600))
+	command, _ := newRunCommand(t, "bench script --cores=2 --sample-queries=1 --time-limit=1h --steps="+stepsPath+" --results-dir="+directory)
+	output, err := command.Output()
+	require.NoError(t, err)
+	report, err := exec.CommandContext(t.Context(), testcluster.GetBinary(t), "bench", "report", resultPath).Output()
+	require.NoError(t, err)
+	require.Equal(t, string(output), string(report))
+
+	var result bench.ScriptResult
+	encoded, err := os.ReadFile(resultPath)
+	require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &result)))
+	require.Len(t, result.Jobs, 2)
+	require.Contains(t, result.Jobs[0].Result.NoRateReasons, "the job failed")
+	require.Zero(t, result.Jobs[0].Result.RawRate)
+	job := result.Jobs[1]
+	require.Positive(t, job.Result.RawRate)
+	warmUp := result.Breakdown.Periods[job.FirstPeriod]
+	require.Equal(t, "serve 1/2 2s", warmUp.Name)
+	require.Positive(t, warmUp.Figures.Queries.Count)
+	require.NotEmpty(t, warmUp.ProfiledQueries)
+	require.Greater(t, job.Result.Report.Figures.Queries.Count, warmUp.Figures.Queries.Count)
 }
