@@ -45,6 +45,14 @@ type Generation struct {
 	Progress         Progress        `json:"progress"`
 	// DiskBytes is summed over the reachable replicas.
 	DiskBytes uint64 `json:"disk_bytes"`
+	// LateReplicas are the reachable replicas that cannot answer from a ready or active generation yet.
+	LateReplicas []LateReplicas `json:"late_replicas,omitempty"`
+}
+
+// LateReplicas names replicas of one node that are still building or auditing a generation.
+type LateReplicas struct {
+	Address    string   `json:"address"`
+	Partitions []uint32 `json:"partitions"`
 }
 
 // CreateGenerationRequest names a new generation and its scheme.

@@ -53,6 +53,7 @@ type (
 	PartitionProfile        = api.PartitionProfile
 	Passage                 = api.Passage
 	Progress                = api.Progress
+	LateReplicas            = api.LateReplicas
 	QueryChange             = api.QueryChange
 	Range                   = api.Range
 	RangeCount              = api.RangeCount

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -110,7 +111,20 @@ func formatGenerations(generations ...client.Generation) table {
 		}
 		rows = append(rows, []string{generation.Name, state, documents, formatSeconds(generation.LagSeconds), cmp.Or(estimate, "-")})
 	}
-	return rows
+	return append(rows, formatLateReplicas(generations...)...)
+}
+
+// formatLateReplicas returns no rows, or a table after an empty row.
+func formatLateReplicas(generations ...client.Generation) (rows table) {
+	for _, generation := range generations {
+		for _, late := range generation.LateReplicas {
+			rows = append(rows, []string{generation.Name, late.Address, strings.Trim(fmt.Sprint(late.Partitions), "[]")})
+		}
+	}
+	if len(rows) == 0 {
+		return nil
+	}
+	return append(table{nil, {"GENERATION", "NOT YET ON", "PARTITIONS"}}, rows...)
 }
 
 func formatSeconds(seconds float64) string {

@@ -239,7 +239,8 @@ func attemptCutover(ctx context.Context, call clientCall, result *rebuildResult,
 
 func reportRebuild(call clientCall, result rebuildResult) error {
 	name, route := result.Generation.Name, result.Route
-	rows := slices.Concat(formatRelevance(result.Comparison), table{nil}, formatChecks(result.Gate.Checks), table{nil}, formatRoute(route))
+	rows := slices.Concat(formatRelevance(result.Comparison), table{nil}, formatChecks(result.Gate.Checks), table{nil}, formatRoute(route),
+		formatLateReplicas(*result.Generation))
 	switch {
 	case !result.Gate.Passed:
 		return errors.Join(call.printResult(result, rows), newGateError(name))

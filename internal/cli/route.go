@@ -49,8 +49,21 @@ func newGenerationCutoverCommand() *cobra.Command {
 			return nil, err
 		}
 		request.IfEpoch = ifEpoch
-		return call.client.CutOver(ctx, call.arguments[0], request)
+		route, err := call.client.CutOver(ctx, call.arguments[0], request)
+		if err == nil && len(route.PendingPartitions) == 0 {
+			reportLateReplicas(ctx, call)
+		}
+		return route, err
 	})
+}
+
+// reportLateReplicas follows a cutover, which has succeeded even if the generation cannot be read.
+func reportLateReplicas(ctx context.Context, call clientCall) {
+	if generation, err := call.client.GetGeneration(ctx, call.arguments[0]); err == nil {
+		for _, late := range generation.LateReplicas {
+			call.command.PrintErrf("%s does not have %s for partitions %v yet. The other replicas answer until then.\n", late.Address, generation.Name, late.Partitions)
+		}
+	}
 }
 
 func newRollbackCommand() *cobra.Command {

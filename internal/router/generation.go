@@ -41,6 +41,9 @@ func formatGeneration(info *pb.GenerationInfo) *generationJSON {
 		ID: info.GetId(), Name: info.GetName(), Scheme: info.GetScheme(), State: info.GetState(), Paused: info.GetPaused(),
 		SnapshotPosition: info.GetSnapshotPosition(), LagSeconds: info.GetLagSeconds(), DiskBytes: info.GetDiskBytes(),
 	}}
+	for _, late := range info.GetLateReplicas() {
+		formatted.LateReplicas = append(formatted.LateReplicas, api.LateReplicas{Address: late.Address, Partitions: late.PartitionIds})
+	}
 	if p := info.GetProgress(); p != nil {
 		formatted.Progress = progressJSON{ETASeconds: p.EtaSeconds, Progress: api.Progress{
 			DocumentsDone: p.DocumentsDone, DocumentsTotal: p.DocumentsTotal, BytesDone: p.BytesDone, BytesTotal: p.BytesTotal, BytesShared: p.BytesShared,

@@ -2262,8 +2262,10 @@ type GenerationInfo struct {
 	DiskBytes uint64 `protobuf:"varint,9,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// Replaces GetGenerationRequest.cutover_sequence, if that was set.
 	CutoverSequence uint64 `protobuf:"varint,60,opt,name=cutover_sequence,json=cutoverSequence,proto3" json:"cutover_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The reachable replicas that cannot answer from a ready generation yet.
+	LateReplicas  []*LateReplicas `protobuf:"bytes,10,rep,name=late_replicas,json=lateReplicas,proto3" json:"late_replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GenerationInfo) Reset() {
@@ -2366,6 +2368,66 @@ func (x *GenerationInfo) GetCutoverSequence() uint64 {
 	return 0
 }
 
+func (x *GenerationInfo) GetLateReplicas() []*LateReplicas {
+	if x != nil {
+		return x.LateReplicas
+	}
+	return nil
+}
+
+// Replicas of one node.
+type LateReplicas struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	PartitionIds  []uint32               `protobuf:"varint,2,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateReplicas) Reset() {
+	*x = LateReplicas{}
+	mi := &file_control_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateReplicas) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateReplicas) ProtoMessage() {}
+
+func (x *LateReplicas) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateReplicas.ProtoReflect.Descriptor instead.
+func (*LateReplicas) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *LateReplicas) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *LateReplicas) GetPartitionIds() []uint32 {
+	if x != nil {
+		return x.PartitionIds
+	}
+	return nil
+}
+
 type CreateGenerationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2381,7 +2443,7 @@ type CreateGenerationRequest struct {
 
 func (x *CreateGenerationRequest) Reset() {
 	*x = CreateGenerationRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2455,7 @@ func (x *CreateGenerationRequest) String() string {
 func (*CreateGenerationRequest) ProtoMessage() {}
 
 func (x *CreateGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2468,7 @@ func (x *CreateGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGenerationRequest.ProtoReflect.Descriptor instead.
 func (*CreateGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateGenerationRequest) GetName() string {
@@ -2455,7 +2517,7 @@ type CreateGenerationResponse struct {
 
 func (x *CreateGenerationResponse) Reset() {
 	*x = CreateGenerationResponse{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2529,7 @@ func (x *CreateGenerationResponse) String() string {
 func (*CreateGenerationResponse) ProtoMessage() {}
 
 func (x *CreateGenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2542,7 @@ func (x *CreateGenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGenerationResponse.ProtoReflect.Descriptor instead.
 func (*CreateGenerationResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CreateGenerationResponse) GetGeneration() *GenerationInfo {
@@ -2505,7 +2567,7 @@ type ListGenerationsRequest struct {
 
 func (x *ListGenerationsRequest) Reset() {
 	*x = ListGenerationsRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2579,7 @@ func (x *ListGenerationsRequest) String() string {
 func (*ListGenerationsRequest) ProtoMessage() {}
 
 func (x *ListGenerationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2592,7 @@ func (x *ListGenerationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGenerationsRequest.ProtoReflect.Descriptor instead.
 func (*ListGenerationsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 type ListGenerationsResponse struct {
@@ -2542,7 +2604,7 @@ type ListGenerationsResponse struct {
 
 func (x *ListGenerationsResponse) Reset() {
 	*x = ListGenerationsResponse{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2616,7 @@ func (x *ListGenerationsResponse) String() string {
 func (*ListGenerationsResponse) ProtoMessage() {}
 
 func (x *ListGenerationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2629,7 @@ func (x *ListGenerationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGenerationsResponse.ProtoReflect.Descriptor instead.
 func (*ListGenerationsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListGenerationsResponse) GetGenerations() []*GenerationInfo {
@@ -2588,7 +2650,7 @@ type GetGenerationRequest struct {
 
 func (x *GetGenerationRequest) Reset() {
 	*x = GetGenerationRequest{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2662,7 @@ func (x *GetGenerationRequest) String() string {
 func (*GetGenerationRequest) ProtoMessage() {}
 
 func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2675,7 @@ func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenerationRequest.ProtoReflect.Descriptor instead.
 func (*GetGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetGenerationRequest) GetName() string {
@@ -2643,7 +2705,7 @@ type SetGenerationPausedRequest struct {
 
 func (x *SetGenerationPausedRequest) Reset() {
 	*x = SetGenerationPausedRequest{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2717,7 @@ func (x *SetGenerationPausedRequest) String() string {
 func (*SetGenerationPausedRequest) ProtoMessage() {}
 
 func (x *SetGenerationPausedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2730,7 @@ func (x *SetGenerationPausedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGenerationPausedRequest.ProtoReflect.Descriptor instead.
 func (*SetGenerationPausedRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetGenerationPausedRequest) GetName() string {
@@ -2713,7 +2775,7 @@ type DropGenerationRequest struct {
 
 func (x *DropGenerationRequest) Reset() {
 	*x = DropGenerationRequest{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2787,7 @@ func (x *DropGenerationRequest) String() string {
 func (*DropGenerationRequest) ProtoMessage() {}
 
 func (x *DropGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2800,7 @@ func (x *DropGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropGenerationRequest.ProtoReflect.Descriptor instead.
 func (*DropGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DropGenerationRequest) GetName() string {
@@ -2784,7 +2846,7 @@ type DropGenerationResponse struct {
 
 func (x *DropGenerationResponse) Reset() {
 	*x = DropGenerationResponse{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2858,7 @@ func (x *DropGenerationResponse) String() string {
 func (*DropGenerationResponse) ProtoMessage() {}
 
 func (x *DropGenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2871,7 @@ func (x *DropGenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropGenerationResponse.ProtoReflect.Descriptor instead.
 func (*DropGenerationResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 type VerifyGenerationRequest struct {
@@ -2821,7 +2883,7 @@ type VerifyGenerationRequest struct {
 
 func (x *VerifyGenerationRequest) Reset() {
 	*x = VerifyGenerationRequest{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2895,7 @@ func (x *VerifyGenerationRequest) String() string {
 func (*VerifyGenerationRequest) ProtoMessage() {}
 
 func (x *VerifyGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2908,7 @@ func (x *VerifyGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyGenerationRequest.ProtoReflect.Descriptor instead.
 func (*VerifyGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *VerifyGenerationRequest) GetName() string {
@@ -2871,7 +2933,7 @@ type CutoverRequest struct {
 
 func (x *CutoverRequest) Reset() {
 	*x = CutoverRequest{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2945,7 @@ func (x *CutoverRequest) String() string {
 func (*CutoverRequest) ProtoMessage() {}
 
 func (x *CutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2958,7 @@ func (x *CutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverRequest.ProtoReflect.Descriptor instead.
 func (*CutoverRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CutoverRequest) GetName() string {
@@ -2945,7 +3007,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3019,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3032,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Stage) GetPercent() float64 {
@@ -2999,7 +3061,7 @@ type CutoverResponse struct {
 
 func (x *CutoverResponse) Reset() {
 	*x = CutoverResponse{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3073,7 @@ func (x *CutoverResponse) String() string {
 func (*CutoverResponse) ProtoMessage() {}
 
 func (x *CutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3086,7 @@ func (x *CutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverResponse.ProtoReflect.Descriptor instead.
 func (*CutoverResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CutoverResponse) GetRoute() *RouteInfo {
@@ -3054,7 +3116,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3128,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3141,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RollbackRequest) GetFrom() string {
@@ -3119,7 +3181,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3193,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3206,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetRouteRequest) GetIncludesSequence() bool {
@@ -3164,7 +3226,7 @@ type SplitOrgRequest struct {
 
 func (x *SplitOrgRequest) Reset() {
 	*x = SplitOrgRequest{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +3238,7 @@ func (x *SplitOrgRequest) String() string {
 func (*SplitOrgRequest) ProtoMessage() {}
 
 func (x *SplitOrgRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +3251,7 @@ func (x *SplitOrgRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitOrgRequest.ProtoReflect.Descriptor instead.
 func (*SplitOrgRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SplitOrgRequest) GetOrg() string {
@@ -3216,7 +3278,7 @@ type SplitOrgResponse struct {
 
 func (x *SplitOrgResponse) Reset() {
 	*x = SplitOrgResponse{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3290,7 @@ func (x *SplitOrgResponse) String() string {
 func (*SplitOrgResponse) ProtoMessage() {}
 
 func (x *SplitOrgResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3303,7 @@ func (x *SplitOrgResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitOrgResponse.ProtoReflect.Descriptor instead.
 func (*SplitOrgResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SplitOrgResponse) GetPartitionIds() []uint32 {
@@ -3276,7 +3338,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3350,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3363,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RouteInfo) GetActive() string {
@@ -3386,7 +3448,7 @@ type AppendBatchRequest struct {
 
 func (x *AppendBatchRequest) Reset() {
 	*x = AppendBatchRequest{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3460,7 @@ func (x *AppendBatchRequest) String() string {
 func (*AppendBatchRequest) ProtoMessage() {}
 
 func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3473,7 @@ func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchRequest.ProtoReflect.Descriptor instead.
 func (*AppendBatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AppendBatchRequest) GetRecord() *AppendRequest {
@@ -3438,7 +3500,7 @@ type AppendBatchResponse struct {
 
 func (x *AppendBatchResponse) Reset() {
 	*x = AppendBatchResponse{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3512,7 @@ func (x *AppendBatchResponse) String() string {
 func (*AppendBatchResponse) ProtoMessage() {}
 
 func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3525,7 @@ func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchResponse.ProtoReflect.Descriptor instead.
 func (*AppendBatchResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AppendBatchResponse) GetResponses() map[uint32]*AppendResponse {
@@ -3482,7 +3544,7 @@ type VerifyBatchRequest struct {
 
 func (x *VerifyBatchRequest) Reset() {
 	*x = VerifyBatchRequest{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3556,7 @@ func (x *VerifyBatchRequest) String() string {
 func (*VerifyBatchRequest) ProtoMessage() {}
 
 func (x *VerifyBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3569,7 @@ func (x *VerifyBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBatchRequest.ProtoReflect.Descriptor instead.
 func (*VerifyBatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *VerifyBatchRequest) GetRequests() []*VerifyRequest {
@@ -3530,7 +3592,7 @@ type VerifyResult struct {
 
 func (x *VerifyResult) Reset() {
 	*x = VerifyResult{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3604,7 @@ func (x *VerifyResult) String() string {
 func (*VerifyResult) ProtoMessage() {}
 
 func (x *VerifyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3617,7 @@ func (x *VerifyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResult.ProtoReflect.Descriptor instead.
 func (*VerifyResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *VerifyResult) GetResponse() *VerifyResponse {
@@ -3589,7 +3651,7 @@ type VerifyBatchResponse struct {
 
 func (x *VerifyBatchResponse) Reset() {
 	*x = VerifyBatchResponse{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +3663,7 @@ func (x *VerifyBatchResponse) String() string {
 func (*VerifyBatchResponse) ProtoMessage() {}
 
 func (x *VerifyBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3676,7 @@ func (x *VerifyBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBatchResponse.ProtoReflect.Descriptor instead.
 func (*VerifyBatchResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *VerifyBatchResponse) GetResults() []*VerifyResult {
@@ -3636,7 +3698,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3648,7 +3710,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3661,7 +3723,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -3699,7 +3761,7 @@ type DrainStatus struct {
 
 func (x *DrainStatus) Reset() {
 	*x = DrainStatus{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +3773,7 @@ func (x *DrainStatus) String() string {
 func (*DrainStatus) ProtoMessage() {}
 
 func (x *DrainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +3786,7 @@ func (x *DrainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
 func (*DrainStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *DrainStatus) GetNode() *NodeInfo {
@@ -3765,7 +3827,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3777,7 +3839,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3790,7 +3852,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RegisterNodeRequest) GetNode() *NodeInfo {
@@ -3824,7 +3886,7 @@ type RemoveNodesRequest struct {
 
 func (x *RemoveNodesRequest) Reset() {
 	*x = RemoveNodesRequest{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3836,7 +3898,7 @@ func (x *RemoveNodesRequest) String() string {
 func (*RemoveNodesRequest) ProtoMessage() {}
 
 func (x *RemoveNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3849,7 +3911,7 @@ func (x *RemoveNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodesRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RemoveNodesRequest) GetNodeIds() []uint64 {
@@ -3908,7 +3970,7 @@ type RecoveredGroup struct {
 
 func (x *RecoveredGroup) Reset() {
 	*x = RecoveredGroup{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3920,7 +3982,7 @@ func (x *RecoveredGroup) String() string {
 func (*RecoveredGroup) ProtoMessage() {}
 
 func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3933,7 +3995,7 @@ func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredGroup.ProtoReflect.Descriptor instead.
 func (*RecoveredGroup) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RecoveredGroup) GetId() uint32 {
@@ -3966,7 +4028,7 @@ type FinishRecoveryRequest struct {
 
 func (x *FinishRecoveryRequest) Reset() {
 	*x = FinishRecoveryRequest{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3978,7 +4040,7 @@ func (x *FinishRecoveryRequest) String() string {
 func (*FinishRecoveryRequest) ProtoMessage() {}
 
 func (x *FinishRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3991,7 +4053,7 @@ func (x *FinishRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*FinishRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *FinishRecoveryRequest) GetRecoveryNumber() uint64 {
@@ -4210,7 +4272,7 @@ const file_control_proto_rawDesc = "" +
 	"\veta_seconds\x18\x05 \x01(\x01H\x00R\n" +
 	"etaSeconds\x88\x01\x01\x12\"\n" +
 	"\fbytes_shared\x18\x96\x01 \x01(\x04R\vbytesSharedB\x0e\n" +
-	"\f_eta_seconds\"\xd0\x02\n" +
+	"\f_eta_seconds\"\x91\x03\n" +
 	"\x0eGenerationInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -4223,7 +4285,12 @@ const file_control_proto_rawDesc = "" +
 	"\bprogress\x18\b \x01(\v2 .genswitch.v1.GenerationProgressR\bprogress\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\x12)\n" +
-	"\x10cutover_sequence\x18< \x01(\x04R\x0fcutoverSequence\"\xb2\x01\n" +
+	"\x10cutover_sequence\x18< \x01(\x04R\x0fcutoverSequence\x12?\n" +
+	"\rlate_replicas\x18\n" +
+	" \x03(\v2\x1a.genswitch.v1.LateReplicasR\flateReplicas\"M\n" +
+	"\fLateReplicas\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12#\n" +
+	"\rpartition_ids\x18\x02 \x03(\rR\fpartitionIds\"\xb2\x01\n" +
 	"\x17CreateGenerationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06scheme\x18\x02 \x01(\fR\x06scheme\x12\x16\n" +
@@ -4395,7 +4462,7 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_control_proto_goTypes = []any{
 	(*NodeInfo)(nil),                     // 0: genswitch.v1.NodeInfo
 	(*Placement)(nil),                    // 1: genswitch.v1.Placement
@@ -4426,104 +4493,105 @@ var file_control_proto_goTypes = []any{
 	(*RecoverNodeResponse)(nil),          // 26: genswitch.v1.RecoverNodeResponse
 	(*GenerationProgress)(nil),           // 27: genswitch.v1.GenerationProgress
 	(*GenerationInfo)(nil),               // 28: genswitch.v1.GenerationInfo
-	(*CreateGenerationRequest)(nil),      // 29: genswitch.v1.CreateGenerationRequest
-	(*CreateGenerationResponse)(nil),     // 30: genswitch.v1.CreateGenerationResponse
-	(*ListGenerationsRequest)(nil),       // 31: genswitch.v1.ListGenerationsRequest
-	(*ListGenerationsResponse)(nil),      // 32: genswitch.v1.ListGenerationsResponse
-	(*GetGenerationRequest)(nil),         // 33: genswitch.v1.GetGenerationRequest
-	(*SetGenerationPausedRequest)(nil),   // 34: genswitch.v1.SetGenerationPausedRequest
-	(*DropGenerationRequest)(nil),        // 35: genswitch.v1.DropGenerationRequest
-	(*DropGenerationResponse)(nil),       // 36: genswitch.v1.DropGenerationResponse
-	(*VerifyGenerationRequest)(nil),      // 37: genswitch.v1.VerifyGenerationRequest
-	(*CutoverRequest)(nil),               // 38: genswitch.v1.CutoverRequest
-	(*Stage)(nil),                        // 39: genswitch.v1.Stage
-	(*CutoverResponse)(nil),              // 40: genswitch.v1.CutoverResponse
-	(*RollbackRequest)(nil),              // 41: genswitch.v1.RollbackRequest
-	(*GetRouteRequest)(nil),              // 42: genswitch.v1.GetRouteRequest
-	(*SplitOrgRequest)(nil),              // 43: genswitch.v1.SplitOrgRequest
-	(*SplitOrgResponse)(nil),             // 44: genswitch.v1.SplitOrgResponse
-	(*RouteInfo)(nil),                    // 45: genswitch.v1.RouteInfo
-	(*AppendBatchRequest)(nil),           // 46: genswitch.v1.AppendBatchRequest
-	(*AppendBatchResponse)(nil),          // 47: genswitch.v1.AppendBatchResponse
-	(*VerifyBatchRequest)(nil),           // 48: genswitch.v1.VerifyBatchRequest
-	(*VerifyResult)(nil),                 // 49: genswitch.v1.VerifyResult
-	(*VerifyBatchResponse)(nil),          // 50: genswitch.v1.VerifyBatchResponse
-	(*DrainNodeRequest)(nil),             // 51: genswitch.v1.DrainNodeRequest
-	(*DrainStatus)(nil),                  // 52: genswitch.v1.DrainStatus
-	(*RegisterNodeRequest)(nil),          // 53: genswitch.v1.RegisterNodeRequest
-	(*RemoveNodesRequest)(nil),           // 54: genswitch.v1.RemoveNodesRequest
-	(*RecoveredGroup)(nil),               // 55: genswitch.v1.RecoveredGroup
-	(*FinishRecoveryRequest)(nil),        // 56: genswitch.v1.FinishRecoveryRequest
-	nil,                                  // 57: genswitch.v1.InspectNodeResponse.PartitionsEntry
-	nil,                                  // 58: genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	nil,                                  // 59: genswitch.v1.AppendBatchResponse.ResponsesEntry
-	(*KeyRange)(nil),                     // 60: genswitch.v1.KeyRange
-	(*Configuration)(nil),                // 61: genswitch.v1.Configuration
-	(*SplitLimits)(nil),                  // 62: genswitch.v1.SplitLimits
-	(*Restore)(nil),                      // 63: genswitch.v1.Restore
-	(*BackupSchedule)(nil),               // 64: genswitch.v1.BackupSchedule
-	(*TokenRecord)(nil),                  // 65: genswitch.v1.TokenRecord
-	(*CommandHistory)(nil),               // 66: genswitch.v1.CommandHistory
-	(*MapBranch)(nil),                    // 67: genswitch.v1.MapBranch
-	(*BackupManifest)(nil),               // 68: genswitch.v1.BackupManifest
-	(*InspectRestoreRequest)(nil),        // 69: genswitch.v1.InspectRestoreRequest
-	(*InspectRestoreResponse)(nil),       // 70: genswitch.v1.InspectRestoreResponse
-	(*RaftReplicaReport)(nil),            // 71: genswitch.v1.RaftReplicaReport
-	(*Split)(nil),                        // 72: genswitch.v1.Split
-	(*MapOrigin)(nil),                    // 73: genswitch.v1.MapOrigin
-	(*CommandIdentity)(nil),              // 74: genswitch.v1.CommandIdentity
-	(*GateResult)(nil),                   // 75: genswitch.v1.GateResult
-	(*Rollout)(nil),                      // 76: genswitch.v1.Rollout
-	(*AppendRequest)(nil),                // 77: genswitch.v1.AppendRequest
-	(*VerifyRequest)(nil),                // 78: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),               // 79: genswitch.v1.VerifyResponse
-	(*RaftMembership)(nil),               // 80: genswitch.v1.RaftMembership
-	(*AppendResponse)(nil),               // 81: genswitch.v1.AppendResponse
-	(*DescribeVersionsRequest)(nil),      // 82: genswitch.v1.DescribeVersionsRequest
-	(*GetSequenceRequest)(nil),           // 83: genswitch.v1.GetSequenceRequest
-	(*EstimateBuildRequest)(nil),         // 84: genswitch.v1.EstimateBuildRequest
-	(*ChangeRestoreRequest)(nil),         // 85: genswitch.v1.ChangeRestoreRequest
-	(*ListRestoresRequest)(nil),          // 86: genswitch.v1.ListRestoresRequest
-	(*ListBackupsRequest)(nil),           // 87: genswitch.v1.ListBackupsRequest
-	(*BackupTaskRequest)(nil),            // 88: genswitch.v1.BackupTaskRequest
-	(*ChangeBackupSchedulesRequest)(nil), // 89: genswitch.v1.ChangeBackupSchedulesRequest
-	(*GetUpgradeStatusRequest)(nil),      // 90: genswitch.v1.GetUpgradeStatusRequest
-	(*FinalizeUpgradeRequest)(nil),       // 91: genswitch.v1.FinalizeUpgradeRequest
-	(*ListTokensRequest)(nil),            // 92: genswitch.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),           // 93: genswitch.v1.RevokeTokenRequest
-	(*DescribeVersionsResponse)(nil),     // 94: genswitch.v1.DescribeVersionsResponse
-	(*GetSequenceResponse)(nil),          // 95: genswitch.v1.GetSequenceResponse
-	(*BuildEstimate)(nil),                // 96: genswitch.v1.BuildEstimate
-	(*ListRestoresResponse)(nil),         // 97: genswitch.v1.ListRestoresResponse
-	(*ListBackupsResponse)(nil),          // 98: genswitch.v1.ListBackupsResponse
-	(*BackupTask)(nil),                   // 99: genswitch.v1.BackupTask
-	(*BackupScheduleList)(nil),           // 100: genswitch.v1.BackupScheduleList
-	(*UpgradeStatus)(nil),                // 101: genswitch.v1.UpgradeStatus
-	(*ListTokensResponse)(nil),           // 102: genswitch.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),          // 103: genswitch.v1.RevokeTokenResponse
+	(*LateReplicas)(nil),                 // 29: genswitch.v1.LateReplicas
+	(*CreateGenerationRequest)(nil),      // 30: genswitch.v1.CreateGenerationRequest
+	(*CreateGenerationResponse)(nil),     // 31: genswitch.v1.CreateGenerationResponse
+	(*ListGenerationsRequest)(nil),       // 32: genswitch.v1.ListGenerationsRequest
+	(*ListGenerationsResponse)(nil),      // 33: genswitch.v1.ListGenerationsResponse
+	(*GetGenerationRequest)(nil),         // 34: genswitch.v1.GetGenerationRequest
+	(*SetGenerationPausedRequest)(nil),   // 35: genswitch.v1.SetGenerationPausedRequest
+	(*DropGenerationRequest)(nil),        // 36: genswitch.v1.DropGenerationRequest
+	(*DropGenerationResponse)(nil),       // 37: genswitch.v1.DropGenerationResponse
+	(*VerifyGenerationRequest)(nil),      // 38: genswitch.v1.VerifyGenerationRequest
+	(*CutoverRequest)(nil),               // 39: genswitch.v1.CutoverRequest
+	(*Stage)(nil),                        // 40: genswitch.v1.Stage
+	(*CutoverResponse)(nil),              // 41: genswitch.v1.CutoverResponse
+	(*RollbackRequest)(nil),              // 42: genswitch.v1.RollbackRequest
+	(*GetRouteRequest)(nil),              // 43: genswitch.v1.GetRouteRequest
+	(*SplitOrgRequest)(nil),              // 44: genswitch.v1.SplitOrgRequest
+	(*SplitOrgResponse)(nil),             // 45: genswitch.v1.SplitOrgResponse
+	(*RouteInfo)(nil),                    // 46: genswitch.v1.RouteInfo
+	(*AppendBatchRequest)(nil),           // 47: genswitch.v1.AppendBatchRequest
+	(*AppendBatchResponse)(nil),          // 48: genswitch.v1.AppendBatchResponse
+	(*VerifyBatchRequest)(nil),           // 49: genswitch.v1.VerifyBatchRequest
+	(*VerifyResult)(nil),                 // 50: genswitch.v1.VerifyResult
+	(*VerifyBatchResponse)(nil),          // 51: genswitch.v1.VerifyBatchResponse
+	(*DrainNodeRequest)(nil),             // 52: genswitch.v1.DrainNodeRequest
+	(*DrainStatus)(nil),                  // 53: genswitch.v1.DrainStatus
+	(*RegisterNodeRequest)(nil),          // 54: genswitch.v1.RegisterNodeRequest
+	(*RemoveNodesRequest)(nil),           // 55: genswitch.v1.RemoveNodesRequest
+	(*RecoveredGroup)(nil),               // 56: genswitch.v1.RecoveredGroup
+	(*FinishRecoveryRequest)(nil),        // 57: genswitch.v1.FinishRecoveryRequest
+	nil,                                  // 58: genswitch.v1.InspectNodeResponse.PartitionsEntry
+	nil,                                  // 59: genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	nil,                                  // 60: genswitch.v1.AppendBatchResponse.ResponsesEntry
+	(*KeyRange)(nil),                     // 61: genswitch.v1.KeyRange
+	(*Configuration)(nil),                // 62: genswitch.v1.Configuration
+	(*SplitLimits)(nil),                  // 63: genswitch.v1.SplitLimits
+	(*Restore)(nil),                      // 64: genswitch.v1.Restore
+	(*BackupSchedule)(nil),               // 65: genswitch.v1.BackupSchedule
+	(*TokenRecord)(nil),                  // 66: genswitch.v1.TokenRecord
+	(*CommandHistory)(nil),               // 67: genswitch.v1.CommandHistory
+	(*MapBranch)(nil),                    // 68: genswitch.v1.MapBranch
+	(*BackupManifest)(nil),               // 69: genswitch.v1.BackupManifest
+	(*InspectRestoreRequest)(nil),        // 70: genswitch.v1.InspectRestoreRequest
+	(*InspectRestoreResponse)(nil),       // 71: genswitch.v1.InspectRestoreResponse
+	(*RaftReplicaReport)(nil),            // 72: genswitch.v1.RaftReplicaReport
+	(*Split)(nil),                        // 73: genswitch.v1.Split
+	(*MapOrigin)(nil),                    // 74: genswitch.v1.MapOrigin
+	(*CommandIdentity)(nil),              // 75: genswitch.v1.CommandIdentity
+	(*GateResult)(nil),                   // 76: genswitch.v1.GateResult
+	(*Rollout)(nil),                      // 77: genswitch.v1.Rollout
+	(*AppendRequest)(nil),                // 78: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),                // 79: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),               // 80: genswitch.v1.VerifyResponse
+	(*RaftMembership)(nil),               // 81: genswitch.v1.RaftMembership
+	(*AppendResponse)(nil),               // 82: genswitch.v1.AppendResponse
+	(*DescribeVersionsRequest)(nil),      // 83: genswitch.v1.DescribeVersionsRequest
+	(*GetSequenceRequest)(nil),           // 84: genswitch.v1.GetSequenceRequest
+	(*EstimateBuildRequest)(nil),         // 85: genswitch.v1.EstimateBuildRequest
+	(*ChangeRestoreRequest)(nil),         // 86: genswitch.v1.ChangeRestoreRequest
+	(*ListRestoresRequest)(nil),          // 87: genswitch.v1.ListRestoresRequest
+	(*ListBackupsRequest)(nil),           // 88: genswitch.v1.ListBackupsRequest
+	(*BackupTaskRequest)(nil),            // 89: genswitch.v1.BackupTaskRequest
+	(*ChangeBackupSchedulesRequest)(nil), // 90: genswitch.v1.ChangeBackupSchedulesRequest
+	(*GetUpgradeStatusRequest)(nil),      // 91: genswitch.v1.GetUpgradeStatusRequest
+	(*FinalizeUpgradeRequest)(nil),       // 92: genswitch.v1.FinalizeUpgradeRequest
+	(*ListTokensRequest)(nil),            // 93: genswitch.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),           // 94: genswitch.v1.RevokeTokenRequest
+	(*DescribeVersionsResponse)(nil),     // 95: genswitch.v1.DescribeVersionsResponse
+	(*GetSequenceResponse)(nil),          // 96: genswitch.v1.GetSequenceResponse
+	(*BuildEstimate)(nil),                // 97: genswitch.v1.BuildEstimate
+	(*ListRestoresResponse)(nil),         // 98: genswitch.v1.ListRestoresResponse
+	(*ListBackupsResponse)(nil),          // 99: genswitch.v1.ListBackupsResponse
+	(*BackupTask)(nil),                   // 100: genswitch.v1.BackupTask
+	(*BackupScheduleList)(nil),           // 101: genswitch.v1.BackupScheduleList
+	(*UpgradeStatus)(nil),                // 102: genswitch.v1.UpgradeStatus
+	(*ListTokensResponse)(nil),           // 103: genswitch.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),          // 104: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,   // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
 	2,   // 1: genswitch.v1.Placement.queued_moves:type_name -> genswitch.v1.ReplicaMove
-	60,  // 2: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
+	61,  // 2: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
 	1,   // 3: genswitch.v1.PartitionInfo.placement:type_name -> genswitch.v1.Placement
 	0,   // 4: genswitch.v1.ClusterMap.nodes:type_name -> genswitch.v1.NodeInfo
 	4,   // 5: genswitch.v1.ClusterMap.partitions:type_name -> genswitch.v1.PartitionInfo
 	1,   // 6: genswitch.v1.ClusterMap.control:type_name -> genswitch.v1.Placement
-	61,  // 7: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
-	61,  // 8: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
+	62,  // 7: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
+	62,  // 8: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
 	5,   // 9: genswitch.v1.ClusterMap.route_change:type_name -> genswitch.v1.RouteChange
 	0,   // 10: genswitch.v1.ClusterMap.drained_nodes:type_name -> genswitch.v1.NodeInfo
 	3,   // 11: genswitch.v1.ClusterMap.placement_policy:type_name -> genswitch.v1.PlacementPolicy
-	62,  // 12: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
+	63,  // 12: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
 	0,   // 13: genswitch.v1.ClusterMap.replaced_nodes:type_name -> genswitch.v1.NodeInfo
-	63,  // 14: genswitch.v1.ClusterMap.ended_restores:type_name -> genswitch.v1.Restore
-	64,  // 15: genswitch.v1.ClusterMap.backup_schedules:type_name -> genswitch.v1.BackupSchedule
-	65,  // 16: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
-	66,  // 17: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
-	67,  // 18: genswitch.v1.ClusterMap.branches:type_name -> genswitch.v1.MapBranch
+	64,  // 14: genswitch.v1.ClusterMap.ended_restores:type_name -> genswitch.v1.Restore
+	65,  // 15: genswitch.v1.ClusterMap.backup_schedules:type_name -> genswitch.v1.BackupSchedule
+	66,  // 16: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
+	67,  // 17: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
+	68,  // 18: genswitch.v1.ClusterMap.branches:type_name -> genswitch.v1.MapBranch
 	7,   // 19: genswitch.v1.ClusterMap.pending_route:type_name -> genswitch.v1.PendingRoute
-	68,  // 20: genswitch.v1.PendingRoute.manifest:type_name -> genswitch.v1.BackupManifest
+	69,  // 20: genswitch.v1.PendingRoute.manifest:type_name -> genswitch.v1.BackupManifest
 	6,   // 21: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
 	9,   // 22: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
 	9,   // 23: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
@@ -4533,126 +4601,127 @@ var file_control_proto_depIdxs = []int32{
 	6,   // 27: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
 	8,   // 28: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
 	0,   // 29: genswitch.v1.DescribeNodeRequest.moved_node:type_name -> genswitch.v1.NodeInfo
-	69,  // 30: genswitch.v1.DescribeNodeRequest.scope:type_name -> genswitch.v1.InspectRestoreRequest
+	70,  // 30: genswitch.v1.DescribeNodeRequest.scope:type_name -> genswitch.v1.InspectRestoreRequest
 	0,   // 31: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
 	16,  // 32: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
 	0,   // 33: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	70,  // 34: genswitch.v1.DescribeNodeResponse.scope:type_name -> genswitch.v1.InspectRestoreResponse
+	71,  // 34: genswitch.v1.DescribeNodeResponse.scope:type_name -> genswitch.v1.InspectRestoreResponse
 	6,   // 35: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
 	0,   // 36: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	71,  // 37: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
-	57,  // 38: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
+	72,  // 37: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
+	58,  // 38: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
 	0,   // 39: genswitch.v1.InspectNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
-	60,  // 40: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
-	72,  // 41: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
-	73,  // 42: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
-	58,  // 43: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	61,  // 40: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
+	73,  // 41: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
+	74,  // 42: genswitch.v1.InspectedPartition.origin:type_name -> genswitch.v1.MapOrigin
+	59,  // 43: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
 	6,   // 44: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
 	27,  // 45: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	74,  // 46: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	28,  // 47: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	28,  // 48: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	74,  // 49: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	74,  // 50: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	39,  // 51: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	74,  // 52: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	45,  // 53: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	75,  // 54: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	74,  // 55: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	76,  // 56: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	77,  // 57: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,   // 58: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	59,  // 59: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	78,  // 60: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	79,  // 61: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	49,  // 62: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	74,  // 63: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	0,   // 64: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,   // 65: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,   // 66: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,   // 67: genswitch.v1.RemoveNodesRequest.reachable_nodes:type_name -> genswitch.v1.NodeInfo
-	55,  // 68: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
-	63,  // 69: genswitch.v1.RemoveNodesRequest.closing_restores:type_name -> genswitch.v1.Restore
-	24,  // 70: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
-	80,  // 71: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
-	81,  // 72: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	13,  // 73: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	15,  // 74: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	18,  // 75: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
-	20,  // 76: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	22,  // 77: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
-	25,  // 78: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	82,  // 79: genswitch.v1.Node.DescribeVersions:input_type -> genswitch.v1.DescribeVersionsRequest
-	46,  // 80: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	48,  // 81: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	83,  // 82: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
-	29,  // 83: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	31,  // 84: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	33,  // 85: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	34,  // 86: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	35,  // 87: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	84,  // 88: genswitch.v1.Control.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
-	37,  // 89: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	38,  // 90: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	41,  // 91: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	42,  // 92: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	43,  // 93: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	53,  // 94: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	51,  // 95: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	54,  // 96: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	56,  // 97: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	6,   // 98: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
-	85,  // 99: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
-	86,  // 100: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
-	87,  // 101: genswitch.v1.Control.ListBackups:input_type -> genswitch.v1.ListBackupsRequest
-	88,  // 102: genswitch.v1.Control.RunBackupTask:input_type -> genswitch.v1.BackupTaskRequest
-	89,  // 103: genswitch.v1.Control.ChangeBackupSchedules:input_type -> genswitch.v1.ChangeBackupSchedulesRequest
-	90,  // 104: genswitch.v1.Control.GetUpgradeStatus:input_type -> genswitch.v1.GetUpgradeStatusRequest
-	91,  // 105: genswitch.v1.Control.FinalizeUpgrade:input_type -> genswitch.v1.FinalizeUpgradeRequest
-	65,  // 106: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	92,  // 107: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	93,  // 108: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	14,  // 109: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	17,  // 110: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	19,  // 111: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
-	21,  // 112: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	23,  // 113: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	26,  // 114: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	94,  // 115: genswitch.v1.Node.DescribeVersions:output_type -> genswitch.v1.DescribeVersionsResponse
-	47,  // 116: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	50,  // 117: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	95,  // 118: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
-	30,  // 119: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	32,  // 120: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	28,  // 121: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	28,  // 122: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	36,  // 123: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	96,  // 124: genswitch.v1.Control.EstimateBuild:output_type -> genswitch.v1.BuildEstimate
-	75,  // 125: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	40,  // 126: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	45,  // 127: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	45,  // 128: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	44,  // 129: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,   // 130: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	52,  // 131: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,   // 132: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,   // 133: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	6,   // 134: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
-	63,  // 135: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
-	97,  // 136: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
-	98,  // 137: genswitch.v1.Control.ListBackups:output_type -> genswitch.v1.ListBackupsResponse
-	99,  // 138: genswitch.v1.Control.RunBackupTask:output_type -> genswitch.v1.BackupTask
-	100, // 139: genswitch.v1.Control.ChangeBackupSchedules:output_type -> genswitch.v1.BackupScheduleList
-	101, // 140: genswitch.v1.Control.GetUpgradeStatus:output_type -> genswitch.v1.UpgradeStatus
-	101, // 141: genswitch.v1.Control.FinalizeUpgrade:output_type -> genswitch.v1.UpgradeStatus
-	65,  // 142: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	102, // 143: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	103, // 144: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	109, // [109:145] is the sub-list for method output_type
-	73,  // [73:109] is the sub-list for method input_type
-	73,  // [73:73] is the sub-list for extension type_name
-	73,  // [73:73] is the sub-list for extension extendee
-	0,   // [0:73] is the sub-list for field type_name
+	29,  // 46: genswitch.v1.GenerationInfo.late_replicas:type_name -> genswitch.v1.LateReplicas
+	75,  // 47: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	28,  // 48: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	28,  // 49: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	75,  // 50: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	75,  // 51: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	40,  // 52: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	75,  // 53: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	46,  // 54: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	76,  // 55: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	75,  // 56: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	77,  // 57: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	78,  // 58: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,   // 59: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	60,  // 60: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	79,  // 61: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	80,  // 62: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	50,  // 63: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	75,  // 64: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	0,   // 65: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,   // 66: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,   // 67: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,   // 68: genswitch.v1.RemoveNodesRequest.reachable_nodes:type_name -> genswitch.v1.NodeInfo
+	56,  // 69: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	64,  // 70: genswitch.v1.RemoveNodesRequest.closing_restores:type_name -> genswitch.v1.Restore
+	24,  // 71: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	81,  // 72: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	82,  // 73: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	13,  // 74: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	15,  // 75: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	18,  // 76: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
+	20,  // 77: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	22,  // 78: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	25,  // 79: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	83,  // 80: genswitch.v1.Node.DescribeVersions:input_type -> genswitch.v1.DescribeVersionsRequest
+	47,  // 81: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	49,  // 82: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	84,  // 83: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	30,  // 84: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	32,  // 85: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	34,  // 86: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	35,  // 87: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	36,  // 88: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	85,  // 89: genswitch.v1.Control.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
+	38,  // 90: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	39,  // 91: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	42,  // 92: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	43,  // 93: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	44,  // 94: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	54,  // 95: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	52,  // 96: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	55,  // 97: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	57,  // 98: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	6,   // 99: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
+	86,  // 100: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
+	87,  // 101: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
+	88,  // 102: genswitch.v1.Control.ListBackups:input_type -> genswitch.v1.ListBackupsRequest
+	89,  // 103: genswitch.v1.Control.RunBackupTask:input_type -> genswitch.v1.BackupTaskRequest
+	90,  // 104: genswitch.v1.Control.ChangeBackupSchedules:input_type -> genswitch.v1.ChangeBackupSchedulesRequest
+	91,  // 105: genswitch.v1.Control.GetUpgradeStatus:input_type -> genswitch.v1.GetUpgradeStatusRequest
+	92,  // 106: genswitch.v1.Control.FinalizeUpgrade:input_type -> genswitch.v1.FinalizeUpgradeRequest
+	66,  // 107: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	93,  // 108: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	94,  // 109: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	14,  // 110: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	17,  // 111: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	19,  // 112: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
+	21,  // 113: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	23,  // 114: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	26,  // 115: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	95,  // 116: genswitch.v1.Node.DescribeVersions:output_type -> genswitch.v1.DescribeVersionsResponse
+	48,  // 117: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	51,  // 118: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	96,  // 119: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	31,  // 120: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	33,  // 121: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	28,  // 122: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	28,  // 123: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	37,  // 124: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	97,  // 125: genswitch.v1.Control.EstimateBuild:output_type -> genswitch.v1.BuildEstimate
+	76,  // 126: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	41,  // 127: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	46,  // 128: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	46,  // 129: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	45,  // 130: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,   // 131: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	53,  // 132: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,   // 133: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,   // 134: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	6,   // 135: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
+	64,  // 136: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
+	98,  // 137: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
+	99,  // 138: genswitch.v1.Control.ListBackups:output_type -> genswitch.v1.ListBackupsResponse
+	100, // 139: genswitch.v1.Control.RunBackupTask:output_type -> genswitch.v1.BackupTask
+	101, // 140: genswitch.v1.Control.ChangeBackupSchedules:output_type -> genswitch.v1.BackupScheduleList
+	102, // 141: genswitch.v1.Control.GetUpgradeStatus:output_type -> genswitch.v1.UpgradeStatus
+	102, // 142: genswitch.v1.Control.FinalizeUpgrade:output_type -> genswitch.v1.UpgradeStatus
+	66,  // 143: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	103, // 144: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	104, // 145: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	110, // [110:146] is the sub-list for method output_type
+	74,  // [74:110] is the sub-list for method input_type
+	74,  // [74:74] is the sub-list for extension type_name
+	74,  // [74:74] is the sub-list for extension extendee
+	0,   // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4673,17 +4742,17 @@ func file_control_proto_init() {
 	file_version_proto_init()
 	file_control_proto_msgTypes[5].OneofWrappers = []any{}
 	file_control_proto_msgTypes[27].OneofWrappers = []any{}
-	file_control_proto_msgTypes[33].OneofWrappers = []any{}
-	file_control_proto_msgTypes[35].OneofWrappers = []any{}
-	file_control_proto_msgTypes[38].OneofWrappers = []any{}
-	file_control_proto_msgTypes[41].OneofWrappers = []any{}
+	file_control_proto_msgTypes[34].OneofWrappers = []any{}
+	file_control_proto_msgTypes[36].OneofWrappers = []any{}
+	file_control_proto_msgTypes[39].OneofWrappers = []any{}
+	file_control_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -67,12 +67,60 @@ func (x *PausedBacklog) GetTimestamp() uint64 {
 	return 0
 }
 
+// The file passed-audit in the directory of a generation.
+type PassedAudit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The partition clock at the last audit that found no difference.
+	Timestamp     uint64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassedAudit) Reset() {
+	*x = PassedAudit{}
+	mi := &file_generation_files_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassedAudit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassedAudit) ProtoMessage() {}
+
+func (x *PassedAudit) ProtoReflect() protoreflect.Message {
+	mi := &file_generation_files_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassedAudit.ProtoReflect.Descriptor instead.
+func (*PassedAudit) Descriptor() ([]byte, []int) {
+	return file_generation_files_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PassedAudit) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 var File_generation_files_proto protoreflect.FileDescriptor
 
 const file_generation_files_proto_rawDesc = "" +
 	"\n" +
 	"\x16generation_files.proto\x12\fgenswitch.v1\"-\n" +
 	"\rPausedBacklog\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"+\n" +
+	"\vPassedAudit\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestampB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
@@ -87,9 +135,10 @@ func file_generation_files_proto_rawDescGZIP() []byte {
 	return file_generation_files_proto_rawDescData
 }
 
-var file_generation_files_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_generation_files_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_generation_files_proto_goTypes = []any{
 	(*PausedBacklog)(nil), // 0: genswitch.v1.PausedBacklog
+	(*PassedAudit)(nil),   // 1: genswitch.v1.PassedAudit
 }
 var file_generation_files_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -110,7 +159,7 @@ func file_generation_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_generation_files_proto_rawDesc), len(file_generation_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

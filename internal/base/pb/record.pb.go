@@ -1458,6 +1458,8 @@ type Generation struct {
 	Ready bool `protobuf:"varint,6,opt,name=ready,proto3" json:"ready,omitempty"`
 	// A replica whose watermark is below this timestamp refuses queries. The gate raises it.
 	RequiredTimestamp uint64 `protobuf:"fixed64,7,opt,name=required_timestamp,json=requiredTimestamp,proto3" json:"required_timestamp,omitempty"`
+	// A replica refuses queries until it has passed an audit at or after this timestamp. The gate raises it, from cluster version 3.
+	AuditTimestamp uint64 `protobuf:"fixed64,23,opt,name=audit_timestamp,json=auditTimestamp,proto3" json:"audit_timestamp,omitempty"`
 	// 16 random bytes, which differ even if restored disks assign id again. Empty for a generation of an earlier release.
 	Uuid []byte `protobuf:"bytes,21,opt,name=uuid,proto3" json:"uuid,omitempty"`
 	// If it is empty, the generation has one index, with its own id and uuid. See package sharing.
@@ -1541,6 +1543,13 @@ func (x *Generation) GetReady() bool {
 func (x *Generation) GetRequiredTimestamp() uint64 {
 	if x != nil {
 		return x.RequiredTimestamp
+	}
+	return 0
+}
+
+func (x *Generation) GetAuditTimestamp() uint64 {
+	if x != nil {
+		return x.AuditTimestamp
 	}
 	return 0
 }
@@ -2613,7 +2622,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12*\n" +
 	"\x11min_stuck_version\x18\x02 \x01(\x03R\x0fminStuckVersion\x12#\n" +
 	"\rstuck_version\x18\x03 \x01(\x03R\fstuckVersion\x12.\n" +
-	"\x13min_unknown_version\x18\x04 \x01(\x03R\x11minUnknownVersion\"\x9a\x02\n" +
+	"\x13min_unknown_version\x18\x04 \x01(\x03R\x11minUnknownVersion\"\xc3\x02\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -2622,7 +2631,8 @@ const file_record_proto_rawDesc = "" +
 	"\x12snapshot_timestamp\x18\x04 \x01(\x06R\x11snapshotTimestamp\x12\x16\n" +
 	"\x06paused\x18\x05 \x01(\bR\x06paused\x12\x14\n" +
 	"\x05ready\x18\x06 \x01(\bR\x05ready\x12-\n" +
-	"\x12required_timestamp\x18\a \x01(\x06R\x11requiredTimestamp\x12\x12\n" +
+	"\x12required_timestamp\x18\a \x01(\x06R\x11requiredTimestamp\x12'\n" +
+	"\x0faudit_timestamp\x18\x17 \x01(\x06R\x0eauditTimestamp\x12\x12\n" +
 	"\x04uuid\x18\x15 \x01(\fR\x04uuid\x120\n" +
 	"\aindexes\x18\x16 \x03(\v2\x16.genswitch.v1.IndexUseR\aindexes\"B\n" +
 	"\bIndexUse\x12\x0e\n" +

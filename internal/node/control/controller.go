@@ -41,10 +41,6 @@ type controller struct {
 	gateSlot chan struct{}
 	// orgSplitCount is the number of running SplitOrg requests.
 	orgSplitCount atomic.Int32
-	// lateSince holds, for each node that failed built or lag in the last gate, when its series of failures began. gateSlot guards it.
-	lateSince map[clustermap.NodeID]time.Time
-	// lastGateTime is when that gate ended.
-	lastGateTime time.Time
 	// updateSlot admits one update of the map at a time. Racing updates would repeat each other's work.
 	updateSlot chan struct{}
 	// acknowledged signals a change of acknowledgements.

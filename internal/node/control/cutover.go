@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 // announcementLifetime exceeds the interval between the polls of a client that waits for a build.
@@ -187,5 +188,8 @@ func (c *cutover) applyGate(next *pb.ClusterMap, g *gate) error {
 	}
 	candidate := findGenerationByID(next.Configuration, g.candidate.Id)
 	candidate.Ready, candidate.RequiredTimestamp = true, max(candidate.RequiredTimestamp, g.passedTimestamp)
+	if version.GetVersion(next.Configuration) >= version.Version3 {
+		candidate.AuditTimestamp = max(candidate.AuditTimestamp, g.auditTimestamp)
+	}
 	return nil
 }

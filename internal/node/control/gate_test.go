@@ -25,7 +25,7 @@ func TestGatePassesWithoutNodeWhoseReadsStall(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.createReadyGeneration("g2")
 		f.changeWorld(func(world *fakeWorld) {
-			world.readStallMilliseconds = map[uint64]uint64{3: uint64(minorityTimeout.Milliseconds())}
+			world.readStallMilliseconds = map[uint64]uint64{3: uint64(maxReadStall.Milliseconds())}
 			world.onVerify = func(ctx context.Context, nodeID uint64, _ *pb.VerifyRequest, response *pb.VerifyResponse) {
 				if nodeID == 3 {
 					ctxtime.TrySleep(ctx, time.Minute)

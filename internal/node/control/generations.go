@@ -72,6 +72,9 @@ func (c *controller) describeGeneration(m *pb.ClusterMap, generation *pb.Generat
 		info.Paused = delivered.Paused
 	}
 	isReady := isReadyEverywhere(m, generation.Id)
+	if isReady {
+		info.LateReplicas = s.listLateReplicas(generation.Id)
+	}
 	switch {
 	case isReady && generation.Id == m.DeliveredConfiguration.Route.ActiveGenerationId:
 		info.State = stateActive

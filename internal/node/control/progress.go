@@ -18,8 +18,6 @@ const (
 	finalReadinessInterval = 25 * time.Millisecond
 	// maxReadyLag is well under maxGateLag, so that a cutover right after `ready` passes the gate.
 	maxReadyLag = 2 * time.Second
-	// minorityTimeout is how long a generation that a majority of each partition has built waits for the other replicas.
-	minorityTimeout = 10 * time.Second
 )
 
 // survey is what the nodes of clusterMap reported.
@@ -46,28 +44,59 @@ func isMajority(count int, partition *clustermap.Partition) bool {
 	return 2*count > len(partition.Replicas)
 }
 
-// checkCaughtUp reports whether a majority of each partition's voters has built the generation and follows its
-// log, and whether every reachable replica does too. A status from before revision may predate a pause.
-func (s *survey) checkCaughtUp(generationID, revision uint64) (hasMajority, hasAll bool) {
-	isLate := func(replica *pb.ReplicaStatus) bool {
-		status := clustermap.FindGenerationStatus(replica, generationID)
-		return replica.ConfigurationRevision < revision || !status.GetBuilt() || status.LagSeconds > maxReadyLag.Seconds()
+// getProgress classifies a replica for a generation of configuration. A status from before its revision may predate a pause.
+func (s *survey) getProgress(partition *clustermap.Partition, node clustermap.Node, configuration *pb.Configuration, generationID uint64) replicaProgress {
+	replicas := s.findReplicas(partition, []clustermap.Node{node})
+	if len(replicas) == 0 {
+		return replicaAbsent
 	}
+	switch status := clustermap.FindGenerationStatus(replicas[0], generationID); {
+	case replicas[0].ConfigurationRevision >= configuration.Revision && status.GetBuilt() && status.LagSeconds <= maxReadyLag.Seconds():
+		return replicaOnTime
+	case !partition.HasReplica(node.ID) && !clustermap.FindGenerationStatus(replicas[0], configuration.Route.GetActiveGenerationId()).GetBuilt():
+		return replicaAbsent
+	default:
+		return replicaLate
+	}
+}
+
+// checkCaughtUp reports whether a quorum of each partition has built the generation and follows its log, and whether no replica is late.
+func (s *survey) checkCaughtUp(configuration *pb.Configuration, generationID uint64) (hasQuorums, hasAll bool) {
 	hasAll = true
 	for _, partition := range s.clusterMap.Partitions {
-		if !isMajority(len(slices.DeleteFunc(s.getReplicas(partition), isLate)), partition) {
+		getProgress := func(node clustermap.Node) replicaProgress {
+			progress := s.getProgress(partition, node, configuration, generationID)
+			hasAll = hasAll && progress != replicaLate
+			return progress
+		}
+		if !hasQuorum(partition, getProgress) {
 			return false, false
 		}
-		hasAll = hasAll && !slices.ContainsFunc(s.findReplicas(partition, partition.GetServingNodes()), isLate)
 	}
 	return true, hasAll
 }
 
-// majorityTimes holds, by ID, when each unready generation was first caught up on a majority of each partition.
-type majorityTimes map[uint64]time.Time
+// listLateReplicas returns, by node, the reachable replicas that have yet to build a generation, or to audit it.
+func (s *survey) listLateReplicas(generationID uint64) (late []*pb.LateReplicas) {
+	partitionIDs := map[string][]uint32{}
+	for _, partition := range s.clusterMap.Partitions {
+		for _, node := range partition.GetServingNodes() {
+			if replica := s.GetReplica(node.ID, partition.ID); replica != nil && !clustermap.FindGenerationStatus(replica, generationID).GetBuilt() {
+				partitionIDs[node.Address] = append(partitionIDs[node.Address], uint32(partition.ID))
+			}
+		}
+	}
+	for _, address := range slices.Sorted(maps.Keys(partitionIDs)) {
+		late = append(late, &pb.LateReplicas{Address: address, PartitionIds: slices.Sorted(slices.Values(partitionIDs[address]))})
+	}
+	return late
+}
+
+// quorumTimes holds, by ID, when each unready generation was first caught up on a quorum of each partition.
+type quorumTimes map[uint64]time.Time
 
 // deleteStoppedBuilds makes the timeout start again after a pause.
-func (m majorityTimes) deleteStoppedBuilds(configuration *pb.Configuration) {
+func (m quorumTimes) deleteStoppedBuilds(configuration *pb.Configuration) {
 	maps.DeleteFunc(m, func(id uint64, _ time.Time) bool {
 		generation := findGenerationByID(configuration, id)
 		return generation == nil || !isIndexingUnready(generation)
@@ -75,15 +104,15 @@ func (m majorityTimes) deleteStoppedBuilds(configuration *pb.Configuration) {
 }
 
 // listReadyGenerations records s, and returns the generations of configuration that may become ready. Routers prefer
-// other replicas to a late one, and after a cutover it refuses queries until it has passed the gate's record.
-func (m majorityTimes) listReadyGenerations(s *survey, configuration *pb.Configuration, now time.Time) (ready []*pb.Generation) {
+// other replicas to a late one, and after a cutover it refuses queries until it has passed the gate's record and an audit.
+func (m quorumTimes) listReadyGenerations(s *survey, configuration *pb.Configuration, now time.Time) (ready []*pb.Generation) {
 	for _, generation := range configuration.Generations {
 		if !isIndexingUnready(generation) {
 			continue
 		}
-		if hasMajority, hasAll := s.checkCaughtUp(generation.Id, configuration.Revision); hasMajority {
+		if hasQuorums, hasAll := s.checkCaughtUp(configuration, generation.Id); hasQuorums {
 			m[generation.Id] = cmp.Or(m[generation.Id], now)
-			if hasAll || now.Sub(m[generation.Id]) >= minorityTimeout {
+			if hasAll || now.Sub(m[generation.Id]) >= minorityGracePeriod {
 				ready = append(ready, generation)
 			}
 		}
@@ -164,7 +193,7 @@ func isIndexingUnready(generation *pb.Generation) bool {
 
 // runReadiness marks generations ready. Only a pause takes that back: lag does not.
 func (c *controller) runReadiness(ctx context.Context) {
-	times := majorityTimes{}
+	times := quorumTimes{}
 	for interval := readinessInterval; ctxtime.TrySleep(ctx, scaleInterval(interval, c.Watcher.GetMap())); {
 		current, err := c.waitForMap(ctx, func(m *pb.ClusterMap) bool {
 			times.deleteStoppedBuilds(m.Configuration)

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 
 func TestReadinessWaitsForALateMinorityOnlyUntilItsTimeout(t *testing.T) {
 	partition := &clustermap.Partition{ID: 1, Replicas: []clustermap.Node{{ID: 1}, {ID: 2}, {ID: 3}}, Readers: []clustermap.Node{{ID: 4}}}
-	configuration := &pb.Configuration{Generations: []*pb.Generation{{Id: 2}}}
+	configuration := &pb.Configuration{Generations: []*pb.Generation{{Id: 2}}, Route: &pb.Route{ActiveGenerationId: 1}}
 	for name, test := range map[string]struct {
 		lagSeconds                       []float64
 		expectedCount, expectedLateCount int
@@ -26,69 +25,33 @@ func TestReadinessWaitsForALateMinorityOnlyUntilItsTimeout(t *testing.T) {
 		nodes := map[clustermap.NodeID]*pb.GetStatusResponse{}
 		for i, lagSeconds := range test.lagSeconds {
 			nodes[clustermap.NodeID(i+1)] = &pb.GetStatusResponse{Replicas: []*pb.ReplicaStatus{{
-				PartitionId: 1, Range: partition.Range.Encode(), Generations: []*pb.GenerationStatus{{GenerationId: 2, Built: true, LagSeconds: lagSeconds}},
+				PartitionId: 1, Range: partition.Range.Encode(), Generations: []*pb.GenerationStatus{{GenerationId: 1, Built: true}, {GenerationId: 2, Built: true, LagSeconds: lagSeconds}},
 			}}}
 		}
 		s := &survey{clustermap.NewSurvey(nodes), &clustermap.Map{Partitions: []*clustermap.Partition{partition}}}
-		times, start := majorityTimes{}, time.Now()
+		times, start := quorumTimes{}, time.Now()
 		require.Len(t, times.listReadyGenerations(s, configuration, start), test.expectedCount, name)
-		require.Len(t, times.listReadyGenerations(s, configuration, start.Add(minorityTimeout)), test.expectedLateCount, name)
+		require.Len(t, times.listReadyGenerations(s, configuration, start.Add(minorityGracePeriod)), test.expectedLateCount, name)
 	}
-}
-
-func TestGateWaitsForALateMinorityOnlyUntilItsTimeout(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.createReadyGeneration("g2")
-		delayNodes := func(firstNodeID uint64) {
-			f.changeWorld(func(world *fakeWorld) {
-				world.onVerify = func(_ context.Context, nodeID uint64, _ *pb.VerifyRequest, response *pb.VerifyResponse) {
-					if nodeID >= firstNodeID {
-						time.Sleep(maxGateLag)
-						response.LagFailure = "late"
-					}
-				}
-			})
-		}
-		delayNodes(3)
-		f.expectFailedChecks("g2", checkLag)
-		delayNodes(2)
-		for range 2 {
-			f.expectFailedChecks("g2", checkLag)
-			time.Sleep(minorityTimeout)
-		}
-		delayNodes(3)
-		f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
-	})
 }
 
 func TestPauseRestartsTheTimeoutOfALateMinority(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.changeWorld(func(world *fakeWorld) { world.unbuiltNodes = map[uint64]bool{3: true} })
 		f.expectCode("")(f.createGeneration("g2", false))
-		time.Sleep(minorityTimeout / 2)
+		time.Sleep(minorityGracePeriod / 2)
 		f.expectCode("")(f.setPaused("g2", true))
-		time.Sleep(minorityTimeout)
+		time.Sleep(minorityGracePeriod)
 		f.expectCode("")(f.setPaused("g2", false))
-		time.Sleep(minorityTimeout / 2)
+		time.Sleep(minorityGracePeriod / 2)
 		require.NotEqual(t, stateReady, f.getState("g2"))
-		time.Sleep(minorityTimeout)
+		time.Sleep(minorityGracePeriod)
 		f.waitForState("g2", stateReady)
-	})
-}
-
-func TestLatenessInAnOldGateDoesNotExcuseAMinority(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.createReadyGeneration("g2")
-		f.changeWorld(func(world *fakeWorld) {
-			world.onVerify = func(_ context.Context, nodeID uint64, _ *pb.VerifyRequest, response *pb.VerifyResponse) {
-				if nodeID == 3 {
-					response.LagFailure = "late"
-				}
-			}
-		})
-		f.expectFailedChecks("g2", checkLag)
-		time.Sleep(maxLateSeriesGap + time.Second)
-		f.expectFailedChecks("g2", checkLag)
+		info, err := f.GetGeneration(t.Context(), &pb.GetGenerationRequest{Name: "g2"})
+		require.NoError(t, err)
+		require.Len(t, info.LateReplicas, 1)
+		require.Equal(t, f.log.state.getMap().Nodes[2].Address, info.LateReplicas[0].Address)
+		require.Equal(t, []uint32{1, 2}, info.LateReplicas[0].PartitionIds)
 	})
 }
 

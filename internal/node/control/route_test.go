@@ -77,8 +77,6 @@ func TestOneReplicaFailsTheGate(t *testing.T) {
 			check  checkName
 			damage func(*pb.VerifyResponse)
 		}{
-			{checkBuilt, func(response *pb.VerifyResponse) { response.BuiltFailure = "x" }},
-			{checkLag, func(response *pb.VerifyResponse) { response.LagFailure = "x" }},
 			{checkDocuments, func(response *pb.VerifyResponse) { response.DocumentsFailure = "x" }},
 			{checkPermissions, func(response *pb.VerifyResponse) { response.PermissionsFailure = "x" }},
 			{checkPermissions, func(response *pb.VerifyResponse) { response.PermissionsDigest++ }},

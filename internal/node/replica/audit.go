@@ -31,6 +31,8 @@ type audit struct {
 	registers *registerDigest
 	// summary, unless it is nil, saves reading the rows that have not been written since. compareAll replaces it.
 	summary *storeSummary
+	// failedOrgs is nil except in a self-audit. The indexes of its organizations are not compared, and it gets those that differ.
+	failedOrgs map[string]bool
 
 	documents, permissions mismatchList
 	permissionsDigest      catalog.Digest
@@ -93,7 +95,7 @@ func (a *audit) compareOrg(ctx context.Context, name string, actual, expected ca
 		a.isCatalogDamaged = true
 		return a.describeCatalogDamage(name, view, actual, expected)
 	}
-	if org := a.state.catalog.GetOrg(name); org != nil {
+	if org := a.state.catalog.GetOrg(name); org != nil && !a.failedOrgs[name] {
 		for i, g := range a.generations {
 			index := g.GetIndex(name)
 			if slices.ContainsFunc(a.generations[:i], func(compared *composite.Generation) bool { return compared.GetIndex(name) == index }) {
@@ -106,6 +108,9 @@ func (a *audit) compareOrg(ctx context.Context, name string, actual, expected ca
 				a.segmentDamage = damage
 			} else if len(mismatched) > 0 {
 				index.ReindexDocuments(org, mismatched)
+				if a.failedOrgs != nil {
+					a.failedOrgs[name] = true
+				}
 			}
 		}
 	}

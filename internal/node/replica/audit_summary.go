@@ -163,11 +163,11 @@ func (r *replica) updateSummary(ctx context.Context) error {
 	return err
 }
 
-// expectsGate reports whether a generation is building or ready, and has not yet passed the gate of a cutover.
+// expectsGate reports whether a generation is building or ready, and has not yet passed the gate of a cutover or the audit that replaces it.
 func (s *state) expectsGate() bool {
 	for _, g := range s.generations {
-		if settings := g.GetSettings(); !settings.IsActive && !settings.Paused && settings.RequiredTimestamp == 0 &&
-			settings.Id != s.configuration.GetRoute().GetPreviousGenerationId() {
+		if settings := g.GetSettings(); !settings.Paused && (g.NeedsAudit() ||
+			!settings.IsActive && settings.RequiredTimestamp == 0 && settings.Id != s.configuration.GetRoute().GetPreviousGenerationId()) {
 			return true
 		}
 	}

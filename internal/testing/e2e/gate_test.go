@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
 
-// Each fault is on one replica only, since the gate must hear from every reachable replica.
+// A difference on one replica fails the gate, and a delay on two.
 func TestGateRefusesInjectedFault(t *testing.T) {
 	const documentCount = 300
 	tests := []struct {
@@ -21,10 +22,12 @@ func TestGateRefusesInjectedFault(t *testing.T) {
 		passingChecks []string
 		// expectedDetail must be in the description of the failure.
 		expectedDetail string
+		faultyCount    int
 		injectFault    func(org *organization, faulty []*localcluster.Process)
 	}{
 		{
-			check: "built",
+			check:       "built",
+			faultyCount: 2,
 			injectFault: func(org *organization, faulty []*localcluster.Process) {
 				org.injectBugs(faulty, fault.StallScan)
 				org.createNewGeneration(false)
@@ -32,6 +35,7 @@ func TestGateRefusesInjectedFault(t *testing.T) {
 		},
 		{
 			check:         "lag",
+			faultyCount:   2,
 			passingChecks: []string{"built"},
 			injectFault: func(org *organization, faulty []*localcluster.Process) {
 				org.buildNewGeneration()
@@ -42,6 +46,7 @@ func TestGateRefusesInjectedFault(t *testing.T) {
 		},
 		{
 			check:          "documents",
+			faultyCount:    1,
 			passingChecks:  []string{"built", "lag"},
 			expectedDetail: "t-00", // The prefix of the omitted IDs.
 			injectFault: func(org *organization, faulty []*localcluster.Process) {
@@ -51,6 +56,7 @@ func TestGateRefusesInjectedFault(t *testing.T) {
 		},
 		{
 			check:         "permissions",
+			faultyCount:   1,
 			passingChecks: []string{"built", "lag", "documents"},
 			injectFault: func(org *organization, faulty []*localcluster.Process) {
 				org.buildNewGeneration()
@@ -66,7 +72,7 @@ func TestGateRefusesInjectedFault(t *testing.T) {
 			f := startParallelFixture(t, localcluster.Config{PartitionCount: 2})
 			org := f.newOrganization("acme")
 			org.loadDocuments(documentCount)
-			faulty := f.Nodes[2:]
+			faulty := f.Nodes[3-test.faultyCount:]
 			test.injectFault(org, faulty)
 
 			// Every attempt must be refused. Attempts repeat only while other checks fail too.
@@ -94,6 +100,42 @@ func TestGateRefusesInjectedFault(t *testing.T) {
 			f.runOnReplica(faulty[0], func(api *client.Client) { org.requireReferenceAnswers(api, newGeneration, true) })
 		})
 	}
+}
+
+func TestReplicaThatTheGateSkippedRepairsItselfBeforeItAnswers(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 2})
+	org, faulty := f.newOrganization("acme"), f.Nodes[2:]
+	org.loadDocuments(300)
+	org.injectBugs(faulty, fault.OmitDocuments, fault.StallVerifications)
+	org.buildNewGeneration()
+	waitUntilLateReplicasAre(f)
+	f.cutOver()
+	f.runOnReplica(faulty[0], func(api *client.Client) { org.requireReferenceAnswers(api, newGeneration, true) })
+}
+
+func TestCutoverProceedsWithoutAStalledReplicaAndNamesIt(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
+	org, faulty := f.newOrganization("acme"), f.Nodes[2:]
+	org.loadDocuments(300)
+	org.injectBugs(faulty, fault.StallScan, fault.StallReplay)
+	org.buildNewGeneration()
+	waitUntilLateReplicasAre(f, client.LateReplicas{Address: faulty[0].Address, Partitions: []uint32{1}})
+	f.cutOver()
+	org.requireReferenceAnswers(f.api, newGeneration, true)
+	f.injectBugs(faulty)
+	waitUntilLateReplicasAre(f)
+	f.runOnReplica(faulty[0], func(api *client.Client) { org.requireReferenceAnswers(api, newGeneration, true) })
+}
+
+func waitUntilLateReplicasAre(f *fixture, expected ...client.LateReplicas) {
+	f.t.Helper()
+	waitUntil(f.t, "the generation lists its late replicas", func() error {
+		generation, err := f.api.GetGeneration(f.ctx, newGeneration)
+		if err == nil && !reflect.DeepEqual(generation.LateReplicas, expected) {
+			return fmt.Errorf("late_replicas=%v, expected %v", generation.LateReplicas, expected)
+		}
+		return err
+	})
 }
 
 func waitUntilGatePasses(f *fixture) {

@@ -52,6 +52,7 @@ func (ix *Index) OpenChild(partition keyspace.PartitionID, peers Peers, document
 		clear(backlogTimestamps)
 	}
 	child.bulk.setBuildMarker(true)
+	child.inheritAudit(ix)
 	child.recordPausedChange(keyspace.Timestamp(ix.pausedBacklog.timestamp.Load()))
 	ix.mutex.RLock()
 	defer ix.mutex.RUnlock()

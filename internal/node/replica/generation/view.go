@@ -12,7 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
 
-// ErrCatchingUp means that an organization's index is too far behind on this replica to answer.
+// ErrCatchingUp means that an organization's index is too far behind on this replica to answer, or not audited yet.
 var ErrCatchingUp = errors.New("the generation is catching up on this replica")
 
 // View is one consistent state of an organization's catalog and index.
@@ -54,6 +54,9 @@ func (ix *Index) PinViewFrom(ctx context.Context, orgName string, minPosition, a
 	org := ix.catalog.GetOrg(orgName)
 	if org == nil {
 		return View{Catalog: catalog.GetEmptyView(), Index: emptyIndex}, nil
+	}
+	if ix.NeedsAuditOfOrg(orgName) {
+		return View{}, ErrCatchingUp
 	}
 	o, files := ix.getOrgIndex(org), ix.files.pinFiles()
 	if mark := o.lastMark.Load(); minPosition != 0 && mark != nil && mark.position >= minPosition {

@@ -9,7 +9,7 @@
  * @typedef {{documents_done: number, documents_total: number, bytes_done: number, bytes_total: number, bytes_shared?: number, eta_seconds: ?number}} Progress
  * @typedef {{analyzer: {tokenizer: string, filters: string[]}, chunker: {type: string, size?: number}, scorer: {type: string}, overrides?: object[]}} Scheme
  * @typedef {{id: number, name: string, scheme: Scheme, state: string, paused: boolean, snapshot_position: string, lag_seconds: number,
- *   progress: Progress, disk_bytes: number} & View} Generation
+ *   progress: Progress, disk_bytes: number, late_replicas?: {address: string, partitions: number[]}[]} & View} Generation
  */
 
 const TOKEN_KEY = "genswitch-token";

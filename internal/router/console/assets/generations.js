@@ -103,7 +103,7 @@ function addSample(samples, {state, progress, lag_seconds: lag}) {
  * @param {Card} card
  * @param {Generation} generation
  */
-function updateStatus({element, samples}, {state, paused, progress, disk_bytes: diskBytes}) {
+function updateStatus({element, samples}, {state, paused, progress, disk_bytes: diskBytes, late_replicas: lateReplicas = []}) {
   const [earlier, latest] = [samples[Math.max(samples.length - RATE_SAMPLE_COUNT, 0)], samples[samples.length - 1]];
   const tone = state === "active" ? "good" : state === "ready" ? "accent" : "warning";
   Object.assign(findElement(".state", element), {textContent: paused ? "paused" : state.replace("_", " "), className: `badge state ${tone}`});
@@ -118,6 +118,7 @@ function updateStatus({element, samples}, {state, paused, progress, disk_bytes: 
     !paused && progress.eta_seconds && `${formatDuration(progress.eta_seconds)} left`,
     `${(diskBytes / 1e6).toLocaleString("en", {maximumFractionDigits: 1})} MB of index on disk`,
     progress.bytes_shared && `${formatShare(progress.bytes_shared / progress.bytes_total)} shared with older generations`,
+    ...lateReplicas.map(({address, partitions}) => `not yet on ${address} (partitions ${partitions.join(", ")})`),
   ].filter(Boolean).join(" · ");
 }
 

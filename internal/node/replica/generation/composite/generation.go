@@ -2,6 +2,8 @@
 package composite
 
 import (
+	"slices"
+
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/sharing"
@@ -63,6 +65,11 @@ func (g *Generation) GetScheme(org string) *analysis.Scheme { return g.layout.Sc
 // GetIndex returns the index that answers for org.
 func (g *Generation) GetIndex(org string) *generation.Index {
 	return g.Indexes[g.layout.FindUse(org)]
+}
+
+// NeedsAudit reports whether one of the indexes does.
+func (g *Generation) NeedsAudit() bool {
+	return slices.ContainsFunc(g.Indexes, (*generation.Index).NeedsAudit)
 }
 
 // GetBacklog returns the oldest text change that one of the indexes lacks, among the organizations for which g uses it.

@@ -57,6 +57,7 @@ func describeIndexes(configuration *pb.Configuration) (map[generation.Key]genera
 			settings.Paused, settings.Ready = settings.Paused && description.Paused, settings.Ready || description.Ready
 			settings.IsActive = settings.IsActive || description.Id == configuration.Route.GetActiveGenerationId()
 			settings.RequiredTimestamp = max(settings.RequiredTimestamp, description.RequiredTimestamp)
+			settings.AuditTimestamp = max(settings.AuditTimestamp, description.AuditTimestamp)
 			described[getIndexKey(use)] = settings
 		}
 	}
