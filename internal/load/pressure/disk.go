@@ -11,6 +11,13 @@ const (
 	// A sync of the log is late after toleratedSyncDelay plus twice the shortest one of the last one or two baselinePeriods.
 	toleratedSyncDelay = 30 * time.Millisecond
 	baselinePeriod     = 5 * time.Second
+	// Background work at the minimum rate cannot have delayed a sync, so such intervals measure the delays that have another cause, such as
+	// stolen CPU time. A late sync in one multiplies the tolerated delay by syncToleranceGrowth, up to maxToleratedSyncDelay, and one
+	// without by controlToleranceDecay. So about 1% of them stay late. Other intervals multiply it by syncToleranceDecay, which halves it in 140 s.
+	syncToleranceGrowth, controlToleranceDecay, syncToleranceDecay = 1.3, 0.997, 0.9995
+	maxToleratedSyncDelay                                          = 250 * time.Millisecond
+	// controlRateFactor allows for the size of the steps, when the measured rate is compared with the minimum.
+	controlRateFactor = 1.1
 	// A sync also seems late if this process is paused or gets no core. So the disk's part of it is measured in probes, which
 	// stop with the process, and run only during background work.
 	probeInterval = 10 * time.Millisecond
@@ -65,12 +72,16 @@ type diskBudget struct {
 	// shortestSyncs belong to the current period, which began at periodStart, and to the previous one.
 	shortestSyncs [2]time.Duration
 	periodStart   time.Time
+	// extraSyncDelay is tolerated in addition to toleratedSyncDelay.
+	extraSyncDelay time.Duration
 
 	interval diskInterval
 	// peakRate is the decaying maximum of the background bytes a second, and logRate the mean of the log's.
 	peakRate, logRate float64
 	// meanRate is that of background work, and sustainedRate its decaying maximum since the last overload.
 	meanRate, sustainedRate float64
+	// recentRate is meanRate, which an overload does not reset.
+	recentRate float64
 	// throughput is the decaying maximum of meanRate, which an overload does not reset.
 	throughput float64
 	// lateShare is the recent share of intervals in which a late sync ended.
@@ -189,7 +200,7 @@ func (d *diskBudget) removeLimit() { d.updateAndGrant(func() { d.isUnlimited = t
 func (d *diskBudget) getMinRate() float64 { return minBytesPerSecond + 2*d.logRate }
 
 func (d *diskBudget) isLate(syncDuration time.Duration) bool {
-	return syncDuration > toleratedSyncDelay+2*min(d.shortestSyncs[0], d.shortestSyncs[1])
+	return syncDuration > toleratedSyncDelay+d.extraSyncDelay+2*min(d.shortestSyncs[0], d.shortestSyncs[1])
 }
 
 func (d *diskBudget) getOldestSyncAge() (age time.Duration) {
@@ -248,10 +259,11 @@ func (d *diskBudget) adjustRate(next *State, areReadsLate bool) (isLogStalled bo
 	d.peakRate = max(rateDecay*d.peakRate, float64(d.interval.spentBytes)/sampleInterval.Seconds())
 	d.logRate = addToMean(d.logRate, float64(d.interval.logBytes)/sampleInterval.Seconds())
 	d.updateSustainedRate()
+	isControlInterval := d.adjustSyncTolerance()
 	d.growthCount++
 	switch {
-	// Work below the minimum rate is not the cause. An unused part of the rate is dropped, or a decrease would have no effect.
-	case (d.interval.hasLateSync || areReadsLate) && d.peakRate > minBytesPerSecond:
+	// An unused part of the rate is dropped, or a decrease would have no effect.
+	case d.interval.hasLateSync && !isControlInterval || areReadsLate && d.peakRate > minBytesPerSecond:
 		d.bytesPerSecond = min(max(min(decreaseFactor*d.bytesPerSecond, d.peakRate), decreaseFactor*d.sustainedRate), d.bytesPerSecond)
 		d.growthCount = 0
 	case d.interval.isLimited && !d.isLate(d.getOldestSyncAge()):
@@ -267,6 +279,21 @@ func (d *diskBudget) adjustRate(next *State, areReadsLate bool) (isLogStalled bo
 	next.ExpectedDiskBytesPerSecond = max(d.bytesPerSecond, d.throughput)
 	d.interval = diskInterval{}
 	return d.isLate(d.getOldestSyncAge() - sampleInterval)
+}
+
+// adjustSyncTolerance keeps the delays that a lower rate does not remove from lowering the rate.
+func (d *diskBudget) adjustSyncTolerance() (isControlInterval bool) {
+	d.recentRate = addToMean(d.recentRate, float64(d.interval.spentBytes)/sampleInterval.Seconds())
+	isControlInterval = d.recentRate <= controlRateFactor*d.getMinRate()
+	factor := syncToleranceDecay
+	if isControlInterval && d.isLate(d.interval.longestSync) {
+		factor = syncToleranceGrowth
+	} else if isControlInterval && d.interval.longestSync > 0 {
+		factor = controlToleranceDecay
+	}
+	tolerance := time.Duration(factor * float64(toleratedSyncDelay+d.extraSyncDelay))
+	d.extraSyncDelay = min(max(tolerance, toleratedSyncDelay), maxToleratedSyncDelay) - toleratedSyncDelay
+	return isControlInterval
 }
 
 func (d *diskBudget) updateSustainedRate() {
