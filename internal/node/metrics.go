@@ -46,7 +46,7 @@ var (
 	cacheMissCounter    = describeMetric("node_index_cache_misses_total", "Reads of index blocks that a search or an edit has waited for.")
 	syncDelayGauge      = describeMetric("node_log_sync_seconds", "Longest sync of the log in the last 100 ms, finished or not.")
 	budgetGauge         = describeMetric("node_background_budget_bytes_per_second", "Bandwidth that background work may use.", "resource")
-	waitGauge           = describeMetric("node_log_wait_seconds", "Mean wait of small requests for the log or the read barrier in the last 100 ms.")
+	waitGauge           = describeMetric("node_log_wait_seconds", "Mean wait of searches, read barriers and small writes in the last 100 ms.")
 	spentCounter        = describeMetric("node_background_spent_bytes_total", "Part of that budget spent since the node started.", "class")
 	auditCounter        = describeMetric("node_audits_total", "Periodic audits of this node's replicas. A failed one has found a difference.", "result")
 	windowGauge         = describeMetric("node_write_window_bytes", "Cost of the large records that may be in flight.")

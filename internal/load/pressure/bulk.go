@@ -22,18 +22,10 @@ const (
 	// Within maxSearchGap of that, one search makes it serve for gapIntervalCount. An unpaced load would delay the next ones.
 	maxSearchGap     = 30 * time.Second
 	gapIntervalCount = 4
-	// Searches are delayed if their mean wait exceeds toleratedSearchWait plus twice the baseline. That is the least mean of
-	// an interval. It rises by baselineStep in each, up to maxBaselineWait.
-	toleratedSearchWait = 5 * time.Millisecond
-	baselineStep        = 50 * time.Microsecond
-	maxBaselineWait     = 20 * time.Millisecond
 
 	// A MiB of bulk work takes 20 to 100 ms of CPU time on its replicas together.
 	initialBulkBytesPerCore = 512 << 10
 	minBulkBytesPerCore     = initialBulkBytesPerCore / 4
-	// The nth interval after a delay multiplies a rate that is in use by 1 + n*bulkGrowthStep, up to maxBulkGrowthFactor.
-	bulkGrowthStep      = 0.01
-	maxBulkGrowthFactor = 1.1
 
 	// Copying a byte costs 1/copyCostDivisor as much as indexing it. In maxCopyDelay, a copy sends at least sendChunkBytes for each core.
 	copyCostDivisor = 8
@@ -48,52 +40,45 @@ const (
 // bulkBudget paces bulk records and the copies for new replicas at the highest rate that does not delay the node's searches. The write window
 // cannot do that: followers, indexing and compaction do most of the work after a record has left it (journal/bulk-pacing.md).
 type bulkBudget struct {
-	coreCount float64
 	// turn admits one waiter at a time, in order of arrival, so a new rate applies to all of them.
 	turn *semaphore.Weighted
 
 	mutex sync.Mutex
-	// bytesPerSecond is infinite on a node that is not serving.
-	bytesPerSecond float64
+	pacer pacer
 	// debtBytes were not yet within the rate at debtTime.
 	debtBytes float64
 	debtTime  time.Time
-	interval  bulkInterval
+	// spentBytes and hasRemoteDelay cover the current interval.
+	spentBytes     int64
+	hasRemoteDelay bool
 	// servingTime is the end of the last interval with State.HasSearches.
 	servingTime time.Time
-	// growthCount is the number of intervals since the last delay, and servingCountdown that until the node is no longer serving.
-	growthCount, servingCountdown int
-	meanSearchCount, meanRate     float64
-	baselineWait                  time.Duration
-}
-
-// bulkInterval holds the measurements since the last adjustment.
-type bulkInterval struct {
-	searchCount, spentBytes int64
-	totalWait               time.Duration
-	hasRemoteDelay          bool
+	// servingCountdown is the number of intervals until the node is no longer serving, and bulk work is unlimited.
+	servingCountdown int
+	meanSearchCount  float64
 }
 
 func newBulkBudget(coreCount int) *bulkBudget {
-	return &bulkBudget{coreCount: float64(coreCount), turn: semaphore.NewWeighted(1), bytesPerSecond: math.Inf(1), baselineWait: maxBaselineWait}
+	return &bulkBudget{turn: semaphore.NewWeighted(1), pacer: newPacer(pacerConfig{
+		initialLimit: initialBulkBytesPerCore * float64(coreCount), minLimit: minBulkBytesPerCore * float64(coreCount), maxLimit: math.Inf(1),
+		tolerance: 6 * time.Millisecond, maxBaseline: sampleInterval / 4,
+	})}
 }
 
-// RecordSearch notes a call of a search that has waited for wait, besides its own work.
-func (c *Controller) RecordSearch(wait time.Duration) {
-	c.bulk.mutex.Lock()
-	defer c.bulk.mutex.Unlock()
-	if b := c.bulk; math.IsInf(b.bytesPerSecond, 1) && time.Since(b.servingTime) < maxSearchGap {
-		b.bytesPerSecond, b.servingCountdown = initialBulkBytesPerCore*b.coreCount, gapIntervalCount
+// resumeServing follows each search.
+func (b *bulkBudget) resumeServing() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.servingCountdown == 0 && time.Since(b.servingTime) < maxSearchGap {
+		b.servingCountdown = gapIntervalCount
 	}
-	c.bulk.interval.searchCount++
-	c.bulk.interval.totalWait += min(wait, sampleInterval)
 }
 
 // ReportRemoteSearches notes that a node which applies this one's bulk records is serving.
 func (c *Controller) ReportRemoteSearches(areDelayed bool) {
 	c.bulk.mutex.Lock()
 	defer c.bulk.mutex.Unlock()
-	c.bulk.interval.hasRemoteDelay, c.bulk.servingCountdown = c.bulk.interval.hasRemoteDelay || areDelayed, servingIntervalCount
+	c.bulk.hasRemoteDelay, c.bulk.servingCountdown = c.bulk.hasRemoteDelay || areDelayed, servingIntervalCount
 }
 
 // PaceBulkWork returns when work may start that costs as much as indexing byteCount bytes, within maxDelay, or when ctx ends.
@@ -134,7 +119,7 @@ func (c *Controller) PauseAfterMerge(ctx context.Context, duration time.Duration
 // PauseIfSearchesAreDelayed is PauseAfterMerge for the store, whose work cannot wait on every serving node. It acts for a second after a delay.
 func (c *Controller) PauseIfSearchesAreDelayed(duration time.Duration) {
 	c.bulk.mutex.Lock()
-	timeSinceDelay := time.Duration(c.bulk.growthCount) * sampleInterval
+	timeSinceDelay := time.Duration(c.bulk.pacer.growthCount) * sampleInterval
 	c.bulk.mutex.Unlock()
 	if timeSinceDelay < time.Second {
 		c.PauseAfterMerge(context.Background(), duration)
@@ -163,53 +148,42 @@ func (w pacedWriter) Write(data []byte) (writtenCount int, err error) {
 func (b *bulkBudget) isServing() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return !math.IsInf(b.bytesPerSecond, 1)
+	return b.servingCountdown > 0
 }
 
 // addDebt returns the time until the debt is paid. Work that starts before that, at its timeout, does not accumulate debt.
 func (b *bulkBudget) addDebt(byteCount int64) time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.interval.spentBytes += byteCount
-	if math.IsInf(b.bytesPerSecond, 1) {
+	b.spentBytes += byteCount
+	if b.servingCountdown == 0 {
 		return 0
 	}
 	now := time.Now()
-	b.debtBytes, b.debtTime = max(b.debtBytes-b.bytesPerSecond*now.Sub(b.debtTime).Seconds(), float64(byteCount)), now
-	return time.Duration(b.debtBytes / b.bytesPerSecond * float64(time.Second))
+	b.debtBytes, b.debtTime = max(b.debtBytes-b.pacer.limit*now.Sub(b.debtTime).Seconds(), float64(byteCount)), now
+	return time.Duration(b.debtBytes / b.pacer.limit * float64(time.Second))
 }
 
 // adjustRate ends an interval, and fills the fields of next that concern bulk work.
-func (b *bulkBudget) adjustRate(next *State) {
+func (b *bulkBudget) adjustRate(waits waitInterval, next *State) {
 	isLimited := b.addDebt(0) > 0
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	interval := b.interval
-	b.interval, b.growthCount, b.servingCountdown = bulkInterval{}, b.growthCount+1, max(b.servingCountdown-1, 0)
-	b.meanRate = addToMean(b.meanRate, float64(interval.spentBytes)/sampleInterval.Seconds())
-	b.meanSearchCount = addToMean(b.meanSearchCount, float64(interval.searchCount))
+	interval := pacerInterval{isLimited: isLimited, hasRemoteDelay: b.hasRemoteDelay}
+	if b.servingCountdown > 0 {
+		interval.usage = float64(b.spentBytes) / sampleInterval.Seconds()
+	}
+	if waits.searchCount < minSearchCount {
+		// Without searches, the window alone protects the writes.
+		waits = waitInterval{waitCount: 1, mean: time.Duration(b.pacer.baseline * float64(time.Second)), searchCount: waits.searchCount}
+	}
+	next.AreSearchesDelayed = b.pacer.adjustLimit(waits, interval)
+	b.spentBytes, b.hasRemoteDelay, b.servingCountdown = 0, false, max(b.servingCountdown-1, 0)
+	b.meanSearchCount = addToMean(b.meanSearchCount, float64(waits.searchCount))
 	if next.HasSearches = b.meanSearchCount >= minSearchCount; next.HasSearches {
 		b.servingCountdown, b.servingTime = servingIntervalCount, time.Now()
 	}
-	if interval.searchCount >= minSearchCount {
-		meanWait := interval.totalWait / time.Duration(interval.searchCount)
-		b.baselineWait = min(b.baselineWait+baselineStep, meanWait, maxBaselineWait)
-		next.AreSearchesDelayed = meanWait > toleratedSearchWait+2*b.baselineWait
+	if next.BulkBytesPerSecond = b.pacer.limit; b.servingCountdown == 0 {
+		next.BulkBytesPerSecond = math.Inf(1)
 	}
-	// An unused part of the rate is dropped, so a load starts slowly, and a decrease has an effect.
-	rate := min(b.bytesPerSecond, max(2*b.meanRate, initialBulkBytesPerCore*b.coreCount))
-	growthFactor := min(1+bulkGrowthStep*float64(b.growthCount), maxBulkGrowthFactor)
-	switch {
-	case b.servingCountdown == 0:
-		b.bytesPerSecond = math.Inf(1)
-	case math.IsInf(b.bytesPerSecond, 1):
-		b.bytesPerSecond = initialBulkBytesPerCore * b.coreCount
-	case next.AreSearchesDelayed || interval.hasRemoteDelay:
-		b.bytesPerSecond, b.growthCount = max(decreaseFactor*rate, minBulkBytesPerCore*b.coreCount), 0
-	case isLimited:
-		b.bytesPerSecond *= growthFactor
-	default:
-		b.bytesPerSecond = rate * growthFactor
-	}
-	next.BulkBytesPerSecond = b.bytesPerSecond
 }

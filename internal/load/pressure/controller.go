@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 )
@@ -48,7 +47,7 @@ type State struct {
 	// HasSearches means that the node itself gets enough to pace bulk work. AreSearchesDelayed means that those of the
 	// last interval have waited clearly longer than usual.
 	HasSearches, AreSearchesDelayed bool
-	// MeanWait is that of the small requests that ended in the last interval.
+	// MeanWait is that of the searches and small writes of the last interval.
 	MeanWait time.Duration
 	// WindowBytes bounds the cost of the large records in flight.
 	WindowBytes float64
@@ -70,12 +69,13 @@ type Controller struct {
 	findMemoryDomains func() []memoryDomain
 	readSystem        func() systemCounters
 
-	disk    diskBudget
-	reads   readTracker
-	network networkBudget
-	bulk    *bulkBudget
-	waits   waitCounters
-	state   atomic.Pointer[State]
+	disk   diskBudget
+	reads  readTracker
+	copies *copyBudget
+	window *windowBudget
+	bulk   *bulkBudget
+	waits  waitCounters
+	state  atomic.Pointer[State]
 
 	// backgroundSlots holds a value for each running task of RunInBackground.
 	backgroundSlots chan struct{}
@@ -103,11 +103,11 @@ func newController(filesystem vfs.FS, directory string, coreCount int, readSyste
 		filesystem: filesystem, directory: directory, coreCount: coreCount, readSystem: readSystem,
 		findMemoryDomains: func() []memoryDomain { return findMemoryDomains("/") },
 		system:            readSystem(), workerLimit: float64(coreCount), bulk: newBulkBudget(coreCount),
-		disk:    diskBudget{bytesPerSecond: initialBytesPerSecond, syncs: map[*runningSync]struct{}{}},
-		network: networkBudget{limiter: rate.NewLimiter(initialBytesPerSecond, sendBurstBytes)},
+		disk:   diskBudget{bytesPerSecond: initialBytesPerSecond, syncs: map[*runningSync]struct{}{}},
+		copies: newCopyBudget(), window: newWindowBudget(coreCount),
 	}
 	c.backgroundSlots = make(chan struct{}, max(1, coreCount/2))
-	c.state.Store(&State{WindowBytes: c.getInitialWindow()})
+	c.state.Store(&State{})
 	c.updateState()
 	return c
 }
@@ -115,7 +115,12 @@ func newController(filesystem vfs.FS, directory string, coreCount int, readSyste
 // Run updates the state and passes it to onUpdate, until stop is closed. Background work is not limited after that.
 func (c *Controller) Run(stop <-chan struct{}, onUpdate func(State)) {
 	defer c.disk.removeLimit()
-	ticker := time.NewTicker(sampleInterval)
+	// Intervals start at multiples of sampleInterval on the wall clock. None is shorter than half of it.
+	getTickDelay := func() time.Duration {
+		now := time.Now()
+		return now.Round(sampleInterval).Add(sampleInterval).Sub(now)
+	}
+	ticker := time.NewTimer(getTickDelay())
 	defer ticker.Stop()
 	probe := time.NewTimer(probeInterval)
 	defer probe.Stop()
@@ -125,6 +130,7 @@ func (c *Controller) Run(stop <-chan struct{}, onUpdate func(State)) {
 			return
 		case <-probe.C:
 		case <-ticker.C:
+			ticker.Reset(getTickDelay())
 			c.updateState()
 			onUpdate(c.GetState())
 		}
@@ -140,11 +146,10 @@ func (c *Controller) updateState() {
 	next.IsPaging = c.detectPaging(next.Memory.CacheMissCount - previous.Memory.CacheMissCount)
 	areReadsLate := next.Memory.missDuration-previous.Memory.missDuration > time.Duration(c.coreCount)*maxMissDurationPerCore
 	isLogStalled := c.disk.adjustRate(&next, areReadsLate)
-	c.bulk.adjustRate(&next)
 	waits := c.waits.endInterval()
-	c.waits.adjustTolerance(previous.WindowBytes, waits)
-	next.WindowBytes = c.adjustWindow(previous.WindowBytes, isLogStalled || waits.isDelayed, waits)
-	next.MeanWait, next.NetworkBytesPerSecond = waits.mean, c.network.adjustRate(waits.median)
+	c.bulk.adjustRate(waits, &next)
+	next.MeanWait, next.WindowBytes = waits.mean, c.window.adjustWindow(waits, isLogStalled)
+	next.NetworkBytesPerSecond = c.copies.adjustRate(waits, time.Now())
 	next.WorkerLimit = c.adjustWorkerLimit(system.throttleCount > c.system.throttleCount)
 	next.WorkerLimit = min(next.WorkerLimit, next.Memory.workerLimit)
 	next.Space, _ = diskspace.Measure(c.filesystem, c.directory)

@@ -200,8 +200,8 @@ func TestCopiesUseMostOfALinkWithoutDelayingRequests(t *testing.T) {
 		}
 		senders.Wait()
 		share, meanWait := float64(sentBytes.Load())/seconds/bytesPerSecond, seconds*time.Second/time.Duration(requestCount)
-		if share < 0.7 || meanWait > 2*toleratedWaitDelay {
-			t.Errorf("copies used %.2f of the link and a request waited %s, expected at least 0.7 and at most %s", share, meanWait, 2*toleratedWaitDelay)
+		if share < 0.7 || meanWait > 2*copyPacing.tolerance {
+			t.Errorf("copies used %.2f of the link and a request waited %s, expected at least 0.7 and at most %s", share, meanWait, 2*copyPacing.tolerance)
 		}
 	})
 }

@@ -39,25 +39,28 @@ func TestWindowOpensIfShrinkingItDoesNotShortenWaits(t *testing.T) {
 	})
 	require.Less(t, windowBytes, 1.0*MinWindowBytes, "edits are waiting")
 
-	windowBytes, _ = simulateBulkLoad(t, func(c *Controller) time.Duration { return maxTolerance + drawWait(c) })
-	require.Less(t, windowBytes, 1.0*MinWindowBytes, "the waits exceed maxTolerance")
+	windowBytes, _ = simulateBulkLoad(t, func(c *Controller) time.Duration { return 60*time.Millisecond + drawWait(c) })
+	require.Less(t, windowBytes, 1.0*MinWindowBytes, "the waits exceed what maxBaseline allows")
 }
 
 func TestWindowToleratesNoDelayThatItCauses(t *testing.T) {
 	_, wait := simulateBulkLoad(t, func(c *Controller) time.Duration {
 		return time.Duration(5+4*c.GetState().WindowBytes/MinWindowBytes) * time.Millisecond
 	})
-	require.Less(t, wait, slowWait)
+	require.Less(t, wait, 30*time.Millisecond)
 }
 
-func TestPermissionChangesAloneShrinkTheWindowOnlyAboveMaxTolerance(t *testing.T) {
-	for _, duration := range []time.Duration{slowWait + maxTolerance, slowWait + maxTolerance + time.Millisecond} {
+func TestPermissionChangesAloneShrinkTheWindowOnlyAboveTheirTolerance(t *testing.T) {
+	for duration, isExpectedToShrink := range map[time.Duration]bool{60 * time.Millisecond: false, 80 * time.Millisecond: true} {
 		fakeclock.RunTest(t, func(t *testing.T) {
-			var c Controller
-			wait := c.StartPermissionWait()
-			time.Sleep(duration)
-			wait.End()
-			require.Equal(t, duration > slowWait+maxTolerance, c.waits.endInterval().isDelayed, "duration=%s", duration)
+			c := startController(t, readIdleSystem)
+			for i := range 60 {
+				wait := c.StartPermissionWait()
+				time.Sleep(time.Duration(i/50) * duration)
+				wait.End()
+				time.Sleep(time.Until(time.Now().Truncate(sampleInterval).Add(sampleInterval + time.Millisecond)))
+			}
+			require.Equal(t, isExpectedToShrink, c.GetState().WindowBytes < c.window.pacer.initialLimit, "duration=%s", duration)
 		})
 	}
 }
