@@ -18,10 +18,10 @@ import (
 const (
 	// A read that takes longer than slowReadDuration has missed the page cache, or was preempted.
 	slowReadDuration = 60 * time.Microsecond
-	// prefetchTextCount is the number of texts that ReadListedTexts requests from the disk at once.
-	prefetchTextCount = 4096
-	// pagingPrefetchTextCount replaces it on a paging node, where each read of a search would wait behind all of those.
-	pagingPrefetchTextCount = 8
+	// prefetchStepBytes is what ReadListedTexts requests from the disk at once.
+	prefetchStepBytes = 4 << 20
+	// pagingPrefetchStepBytes replaces it on a paging node, where each read of a search would wait behind all of those.
+	pagingPrefetchStepBytes = 64 << 10
 	// One request covers records that are up to maxPrefetchGapBytes apart, and ends after maxPrefetchBytes.
 	maxPrefetchGapBytes = 8 << 10
 	maxPrefetchBytes    = 128 << 10
@@ -70,32 +70,42 @@ func seekLocation(iterator *pebble.Iterator, key []byte) (textfile.Location, err
 
 // ReadListedTexts passes the texts of list to consume, which must not retain them. It skips those that are absent,
 // inline, relocated or damaged: only Reader.ReadText can tell these apart. Once a read has needed the disk,
-// it prefetches the next texts in the order of the files.
+// it loads all remaining texts into the page cache, in the order of the files.
 func ReadListedTexts(list *pb.TextList, consume func(index int, key TextKey, id, text []byte) error) (err error) {
 	files, buffer := textfile.NewReader(list.Directory), textfile.NewBuffer()
 	defer buffer.Release()
 	var encodedKey []byte
-	maxPrefetchCount := prefetchTextCount
-	if list.IsPaging {
-		maxPrefetchCount = pagingPrefetchTextCount
-	}
-	textCount, prefetchedCount, initialBlockCount := len(list.Fields)/fieldsPerText, 0, countReadBlocks()
+	textCount, isLoaded, initialBlockCount := len(list.Fields)/fieldsPerText, false, countReadBlocks()
 	for index := 0; index < textCount && err == nil; index++ {
 		key, location := getListedText(list, index)
 		encodedKey = key.appendEncoded(encodedKey[:0], tableTexts)
 		start := time.Now()
 		record, readErr := files.Read(encodedKey, location, buffer)
-		if index >= prefetchedCount && time.Since(start) > slowReadDuration && countReadBlocks() > initialBlockCount {
-			prefetchedCount = min(index+maxPrefetchCount, textCount)
-			for _, extent := range listExtents(list, index+1, prefetchedCount) {
-				files.Prefetch(extent)
-			}
+		if !isLoaded && time.Since(start) > slowReadDuration && countReadBlocks() > initialBlockCount {
+			isLoaded = true
+			loadExtents(files, listExtents(list, index+1, textCount), list.IsPaging)
 		}
 		if readErr == nil {
 			err = consumeRecord(record, func(id, text []byte) error { return consume(index, key, id, text) })
 		}
 	}
 	return errors.Join(err, files.Close())
+}
+
+// loadExtents bounds the bytes in the disk's queue.
+func loadExtents(files *textfile.Reader, extents []textfile.Location, isPaging bool) {
+	stepBytes, queuedBytes := uint32(prefetchStepBytes), uint32(0)
+	if isPaging {
+		stepBytes = pagingPrefetchStepBytes
+	}
+	for _, extent := range extents {
+		if files.Prefetch(extent); queuedBytes+extent.Length >= stepBytes {
+			files.WaitForPrefetch(extent)
+			queuedBytes = 0
+		} else {
+			queuedBytes += extent.Length
+		}
+	}
 }
 
 // countReadBlocks returns the number of blocks that this process has read from disks.

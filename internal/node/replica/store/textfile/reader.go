@@ -17,10 +17,11 @@ func NewReader(directory string) *Reader {
 	return &Reader{Set{filesystem: vfs.Default, directory: directory, files: map[Number]*file{}}}
 }
 
-// openFile leaves a failure to be reported as ErrNoFile.
+// openFile disables the kernel's readahead, which would read the texts of other units, and so each text several times.
+// It leaves a failure to be reported as ErrNoFile.
 func (r *Reader) openFile(number Number) *Set {
 	if s := &r.set; s.files[number] == nil {
-		if handle, err := s.filesystem.Open(s.getPath(number)); err == nil {
+		if handle, err := s.filesystem.Open(s.getPath(number), vfs.RandomReadsOption); err == nil {
 			s.files[number] = &file{number: number, path: s.getPath(number), handle: handle}
 			s.files[number].size.Store(math.MaxInt64) // The file may be growing.
 		}
@@ -35,6 +36,13 @@ func (r *Reader) Read(key []byte, location Location, buffer *Buffer) ([]byte, er
 
 // Prefetch is Set.Prefetch.
 func (r *Reader) Prefetch(location Location) { r.openFile(location.File).Prefetch(location) }
+
+// WaitForPrefetch returns once the end of location is in the page cache, or cannot be read.
+func (r *Reader) WaitForPrefetch(location Location) {
+	if f := r.openFile(location.File).files[location.File]; f != nil && location.Length > 0 {
+		_, _ = f.handle.ReadAt(make([]byte, 1), int64(location.Offset)+int64(location.Length)-1) // Read reports a failure.
+	}
+}
 
 // Close closes the files that have been read.
 func (r *Reader) Close() error { return r.set.Close() }
