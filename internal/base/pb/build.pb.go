@@ -324,7 +324,7 @@ type CopySegmentsRequest struct {
 	PartitionId    uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	GenerationId   uint64                 `protobuf:"varint,2,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	GenerationUuid []byte                 `protobuf:"bytes,46,opt,name=generation_uuid,json=generationUuid,proto3" json:"generation_uuid,omitempty"`
-	// If set, one byte as soon as the unit is built, and then its file. Otherwise all segments of orgs.
+	// If set, the signals of package build, and then the unit's file. Otherwise all segments of orgs.
 	Unit *UnitID `protobuf:"bytes,3,opt,name=unit,proto3" json:"unit,omitempty"`
 	// Does not wait for the unit. The response is empty if the replica does not have its file.
 	RequiresFinishedUnit bool     `protobuf:"varint,85,opt,name=requires_finished_unit,json=requiresFinishedUnit,proto3" json:"requires_finished_unit,omitempty"`
@@ -332,9 +332,13 @@ type CopySegmentsRequest struct {
 	// If set, one file of the segments that the leader has recently built for these texts.
 	Round *RoundInterval `protobuf:"bytes,10,opt,name=round,proto3" json:"round,omitempty"`
 	// The receiver.
-	NodeId        uint64 `protobuf:"fixed64,11,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeId uint64 `protobuf:"fixed64,11,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The receiver reads all signals. Otherwise it gets only the one that precedes the file.
+	ReadsSignals bool `protobuf:"varint,12,opt,name=reads_signals,json=readsSignals,proto3" json:"reads_signals,omitempty"`
+	// The receiver can ask another replica for the unit.
+	AcceptsRedirect bool `protobuf:"varint,13,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CopySegmentsRequest) Reset() {
@@ -421,6 +425,20 @@ func (x *CopySegmentsRequest) GetNodeId() uint64 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *CopySegmentsRequest) GetReadsSignals() bool {
+	if x != nil {
+		return x.ReadsSignals
+	}
+	return false
+}
+
+func (x *CopySegmentsRequest) GetAcceptsRedirect() bool {
+	if x != nil {
+		return x.AcceptsRedirect
+	}
+	return false
 }
 
 // The texts of an organization whose timestamps are in an inclusive interval.
@@ -958,7 +976,7 @@ const file_build_proto_rawDesc = "" +
 	"\anode_id\x18\x04 \x01(\x06R\x06nodeId\x12$\n" +
 	"\x0efailed_node_id\x18\x05 \x01(\x06R\ffailedNodeId\";\n" +
 	"\x11ClaimUnitResponse\x12&\n" +
-	"\x0fbuilder_node_id\x18\x01 \x01(\x06R\rbuilderNodeId\"\xc6\x02\n" +
+	"\x0fbuilder_node_id\x18\x01 \x01(\x06R\rbuilderNodeId\"\x96\x03\n" +
 	"\x13CopySegmentsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -968,7 +986,9 @@ const file_build_proto_rawDesc = "" +
 	"\x04orgs\x18\x04 \x03(\tR\x04orgs\x121\n" +
 	"\x05round\x18\n" +
 	" \x01(\v2\x1b.genswitch.v1.RoundIntervalR\x05round\x12\x17\n" +
-	"\anode_id\x18\v \x01(\x06R\x06nodeId\"q\n" +
+	"\anode_id\x18\v \x01(\x06R\x06nodeId\x12#\n" +
+	"\rreads_signals\x18\f \x01(\bR\freadsSignals\x12)\n" +
+	"\x10accepts_redirect\x18\r \x01(\bR\x0facceptsRedirect\"q\n" +
 	"\rRoundInterval\x12\x10\n" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +

@@ -139,6 +139,8 @@ func (m *CopySegmentsRequest) CloneVT() *CopySegmentsRequest {
 	r.RequiresFinishedUnit = m.RequiresFinishedUnit
 	r.Round = m.Round.CloneVT()
 	r.NodeId = m.NodeId
+	r.ReadsSignals = m.ReadsSignals
+	r.AcceptsRedirect = m.AcceptsRedirect
 	if rhs := m.GenerationUuid; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -520,6 +522,12 @@ func (this *CopySegmentsRequest) EqualVT(that *CopySegmentsRequest) bool {
 		return false
 	}
 	if this.NodeId != that.NodeId {
+		return false
+	}
+	if this.ReadsSignals != that.ReadsSignals {
+		return false
+	}
+	if this.AcceptsRedirect != that.AcceptsRedirect {
 		return false
 	}
 	if string(this.GenerationUuid) != string(that.GenerationUuid) {
@@ -1115,6 +1123,26 @@ func (m *CopySegmentsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.AcceptsRedirect {
+		i--
+		if m.AcceptsRedirect {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.ReadsSignals {
+		i--
+		if m.ReadsSignals {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.NodeId != 0 {
 		i -= 8
@@ -1750,6 +1778,12 @@ func (m *CopySegmentsRequest) SizeVT() (n int) {
 	}
 	if m.NodeId != 0 {
 		n += 9
+	}
+	if m.ReadsSignals {
+		n += 2
+	}
+	if m.AcceptsRedirect {
+		n += 2
 	}
 	l = len(m.GenerationUuid)
 	if l > 0 {
@@ -2710,6 +2744,46 @@ func (m *CopySegmentsRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.NodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsSignals", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsSignals = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsRedirect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsRedirect = bool(v != 0)
 		case 46:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GenerationUuid", wireType)

@@ -41,10 +41,12 @@ type bulkScan struct {
 	// hadDirectory means that the generation's directory existed at Open. Only its marker then makes the scan a build:
 	// the settings may be from a replayed record that precedes the one that made the generation ready.
 	hadDirectory bool
+	// isLoaded is Settings.IsLoaded. The scan's view is then later than that of the other replicas, so it needs their plan.
+	isLoaded bool
 }
 
-func newBulkScan(ix *Index) *bulkScan {
-	return &bulkScan{owner: ix, Scan: build.NewScan(build.Config{
+func newBulkScan(ix *Index, isLoaded bool) *bulkScan {
+	return &bulkScan{owner: ix, isLoaded: isLoaded, Scan: build.NewScan(build.Config{
 		Context: ix.context, Partition: ix.partition, GenerationID: uint64(ix.key.ID), GenerationUUID: []byte(ix.key.UUID),
 		Peers: ix.peers, Target: buildTarget{ix}, Capacity: ix.indexer.units, Logger: ix.indexer.Logger.With("directory", ix.files.directory),
 	})}
@@ -99,7 +101,7 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	pass := &build.Pass{}
 	var peerIDs []build.UnitID
 	if unscannedBytes := ix.countUnscannedBytes(views); unscannedBytes >= threshold || isServing && unscannedBytes > minCopyBytes && hasUnreadableText(views) {
-		if s.hadDirectory && !isServing {
+		if (s.hadDirectory || s.isLoaded) && !isServing {
 			peerIDs = s.WaitForPeerUnits(ctx)
 		}
 		pass = s.planPass(scanned, peerIDs, func(o *orgIndex) build.PlannedOrg { return build.ListDocuments(o, views[o]) })

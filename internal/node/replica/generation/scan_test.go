@@ -18,6 +18,9 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
+// maxSignalBytes is below the size of any segment file.
+const maxSignalBytes = 256
+
 // replicaSet connects fixtures that hold the same documents. Node N is replicas[N-1], and node 1 leads.
 type replicaSet struct {
 	replicas []*fixture
@@ -26,6 +29,12 @@ type replicaSet struct {
 	damageCopy      func([]byte) error
 	// lostNode refuses all downloads.
 	lostNode NodeID
+	// stallsFiles makes each response stop after its first signal.
+	stallsFiles bool
+	// readerCount is the number of last replicas that are no voters.
+	readerCount int
+	// sentFileCounts is indexed like replicas.
+	sentFileCounts [16]atomic.Int64
 }
 
 // replicaPeers is one node's view of a replicaSet, and peerClient its connection to another.
@@ -41,7 +50,7 @@ type (
 )
 
 func (p replicaPeers) GetNodes() (self, leader NodeID, voters []NodeID) {
-	for i := range p.set.replicas {
+	for i := range len(p.set.replicas) - p.set.readerCount {
 		voters = append(voters, NodeID(i+1))
 	}
 	return p.self, 1, voters
@@ -69,9 +78,17 @@ func (p replicaPeers) Download(ctx context.Context, node NodeID, request *pb.Cop
 	if err := p.set.replicas[node-1].index.SendSegments(ctx, request, &response); err != nil {
 		return err
 	}
-	p.set.copiedFileCount.Add(int64(min(response.Len(), 1)))
+	if response.Len() > maxSignalBytes {
+		p.set.copiedFileCount.Add(1)
+		p.set.sentFileCounts[node-1].Add(1)
+	}
 	if err := p.set.damageCopy(response.Bytes()); err != nil {
 		return err
+	}
+	if p.set.stallsFiles {
+		stalled, _ := io.Pipe()
+		context.AfterFunc(ctx, func() { _ = stalled.Close() })
+		return consume(io.MultiReader(io.LimitReader(&response, 1), stalled))
 	}
 	return consume(&response)
 }
@@ -201,14 +218,33 @@ func TestBuildEndsWhenIdlePriorityGetsNoCPU(t *testing.T) {
 	buildOnReplicas(false, set.replicas...)
 }
 
-func TestReplicaWhoseCopiesAreBackedUpBuildsUnitsItself(t *testing.T) {
-	set := newReplicaSet(t, 2, 200)
+func TestReadersCopyFromEachOther(t *testing.T) {
+	set := newReplicaSet(t, 8, 100)
+	set.readerCount = 7
 	buildOnReplicas(false, set.replicas[0])
-	set.replicas[1].indexer.units.FreeCopyCount.Store(0)
-	buildOnReplicas(false, set.replicas[1])
-	if builtCount, unitCount := countBuiltUnits(set.replicas[1]); builtCount != unitCount || set.copiedFileCount.Load() != 0 {
-		t.Errorf("built %d of %d units and copied %d, expected no copy", builtCount, unitCount, set.copiedFileCount.Load())
+	for _, reader := range set.replicas[1:] {
+		// Without a free worker, a slow copy starts no build.
+		reader.indexer.units.BuildCount.Add(1000)
 	}
+	buildOnReplicas(false, set.replicas[1:]...)
+	_, unitCount := countBuiltUnits(set.replicas[0])
+	require.Positive(t, unitCount)
+	require.EqualValues(t, set.readerCount*unitCount, set.copiedFileCount.Load())
+	for i := range set.replicas {
+		require.LessOrEqual(t, set.sentFileCounts[i].Load(), int64(2*unitCount), "replica %d", i)
+	}
+}
+
+func TestReplicaThatIsAddedDuringABuildCopiesItsUnits(t *testing.T) {
+	set := newReplicaSet(t, 2, 400)
+	first, added := set.replicas[0], set.replicas[1]
+	buildOnReplicas(false, first)
+	for document := range 60 {
+		added.applyOperation(storetest.NewDelete(org, fmt.Sprint(document), 2))
+	}
+	added.index.bulk.isLoaded = true
+	added.occupyClasses(unitClass, overdueClass, taskClass, catchUpTaskClass)
+	buildOnReplicas(false, added)
 }
 
 func TestUnitsOfALostBuilderAreCopiedFromAnotherReplica(t *testing.T) {
@@ -236,4 +272,13 @@ func TestRestartedReplicaCopiesTheUnitsThatOthersPlannedBeforeLaterWrites(t *tes
 	restarted.index.bulk.isBuild.Store(true)
 	restarted.occupyClasses(unitClass, overdueClass, taskClass, catchUpTaskClass)
 	buildOnReplicas(false, restarted)
+}
+
+func TestReplicaWhoseCopiesAreSlowBuildsUnitsItself(t *testing.T) {
+	set := newReplicaSet(t, 2, 200)
+	buildOnReplicas(false, set.replicas[0])
+	set.stallsFiles = true
+	buildOnReplicas(false, set.replicas[1])
+	builtCount, unitCount := countBuiltUnits(set.replicas[1])
+	require.Equal(t, unitCount, builtCount)
 }

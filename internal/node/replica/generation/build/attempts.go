@@ -3,6 +3,7 @@ package build
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -119,7 +120,9 @@ func (a *unitAttempts) obtainFile(source NodeID) (File, error) {
 	for {
 		select {
 		case <-poll.C:
-			if duration := time.Since(start); duration > units.getOverdueDuration(a.unit.bytes) {
+			if !a.sources[a.self] && a.isBuiltByPeer.Load() && units.hasFreeWorker() && !a.Target.IsBlocked() && units.isBuildFaster(a.unit) {
+				a.requestFile(a.self)
+			} else if duration := time.Since(start); duration > units.getOverdueDuration(a.unit.bytes) {
 				a.addAttempt(duration)
 			}
 		case result := <-a.results:
@@ -136,7 +139,7 @@ func (a *unitAttempts) obtainFile(source NodeID) (File, error) {
 }
 
 // chooseSource waits until this node can build the unit, or copy it from another that has claimed it. So a node whose workers
-// are starved still copies, and where the network is the limit, replicas use it and their cores fully by indexing some units twice.
+// are starved still copies.
 // It returns 0 after Close. If it returns this node, the caller must end the build that it has reserved.
 func (a *unitAttempts) chooseSource() (source NodeID) {
 	for units := a.Capacity; a.Context.Err() == nil; units.waitForCapacity() {
@@ -148,11 +151,9 @@ func (a *unitAttempts) chooseSource() (source NodeID) {
 		} else if source == 0 {
 			source = a.findBuilder(a.unit, 0, 0)
 		}
-		switch {
-		case source != 0 && source != a.self && units.FreeCopyCount.Load() > 0:
+		// The leader can remember a claim from before this node's restart.
+		if source == a.self && units.reserveBuild() || source != 0 && source != a.self && units.FreeCopyCount.Load() > 0 {
 			return source
-		case source != 0 && units.hasFreeWorker() && units.reserveBuild():
-			return a.self
 		}
 	}
 	return 0
@@ -218,18 +219,19 @@ func (a *unitAttempts) requestFile(source NodeID) {
 		})
 	default:
 		a.lastPeer = source
-		a.startCopy(source, &pb.CopySegmentsRequest{})
+		// A voter depends on no replica but the builder.
+		_, _, voters := a.Peers.GetNodes()
+		a.startCopy(source, &pb.CopySegmentsRequest{AcceptsRedirect: !slices.Contains(voters, a.self)})
 	}
 	a.sources[source] = true
 }
 
 func (a *unitAttempts) startCopy(source NodeID, request *pb.CopySegmentsRequest) {
-	request.Unit = a.unit.id.encode()
 	a.copyCount.Add(1)
 	a.startAttempt(func() (File, error) {
 		defer a.copyCount.Add(-1)
 		defer a.isBuiltByPeer.Store(false)
-		return a.copyUnit(a.context, source, request, func() { a.isBuiltByPeer.Store(true) })
+		return a.copyUnit(source, request)
 	})
 }
 

@@ -46,12 +46,13 @@ type Capacity struct {
 	builtBytes, buildSeconds float64
 	lastBuildTime            time.Time
 	sendSlots                map[NodeID]*semaphore.Weighted
+	copyQueues               map[NodeID]*copyQueue
 }
 
 // NewCapacity returns the capacity of a node whose scans may run getWorkerCount idle-priority workers.
 func NewCapacity(getWorkerCount func() int, coreCount int) *Capacity {
 	c := &Capacity{
-		getWorkerCount: getWorkerCount, sendSlots: map[NodeID]*semaphore.Weighted{}, MinUnitBytes: defaultMinUnitBytes,
+		getWorkerCount: getWorkerCount, sendSlots: map[NodeID]*semaphore.Weighted{}, copyQueues: map[NodeID]*copyQueue{}, MinUnitBytes: defaultMinUnitBytes,
 		slots: semaphore.NewWeighted(int64(unitsPerCore * (coreCount + 1))), released: make(chan struct{}, 1),
 	}
 	c.FreeCopyCount.Store(int64(copiesPerCore * (coreCount + 1)))
@@ -78,11 +79,6 @@ func (c *Capacity) hasFreeWorker() bool {
 
 func (c *Capacity) endBuild() {
 	c.BuildCount.Add(-1)
-	c.signalRelease()
-}
-
-func (c *Capacity) endCopy() {
-	c.FreeCopyCount.Add(1)
 	c.signalRelease()
 }
 

@@ -2,7 +2,6 @@ package build
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -91,21 +90,6 @@ func (s *Scan) listPeerUnits(ctx context.Context) (ids []UnitID) {
 		}
 	}
 	return ids
-}
-
-// copyUnit returns the uncommitted copy of the file that source has for a unit. It calls onBuilt once source has that file.
-func (s *Scan) copyUnit(ctx context.Context, source NodeID, request *pb.CopySegmentsRequest, onBuilt func()) (file File, err error) {
-	err = s.DownloadSegments(ctx, source, request, func(input io.Reader) (err error) {
-		if _, err = io.ReadFull(input, make([]byte, len(unitBuiltSignal))); err != nil {
-			return fmt.Errorf("node %d has not built the unit: %w", source, err)
-		}
-		onBuilt()
-		s.Capacity.FreeCopyCount.Add(-1)
-		defer s.Capacity.endCopy()
-		file, err = s.Target.ReceiveFile(input)
-		return err
-	})
-	return file, err
 }
 
 // DownloadSegments completes request, and passes the response of source to consume.

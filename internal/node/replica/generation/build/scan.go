@@ -94,6 +94,9 @@ type unit struct {
 	// mayBeIndexed means that files from before the scan may hold the unit's documents.
 	mayBeIndexed bool
 	isBuiltHere  atomic.Bool
+	// receivingCount is the number of copies of the file that are arriving or complete.
+	receivingCount atomic.Int32
+	sends          unitSends
 
 	// file is valid once obtained is closed. It is nil if the unit was skipped or has failed.
 	file               File
