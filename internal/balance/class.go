@@ -31,17 +31,18 @@ type Class struct {
 	hasLostHedge       atomic.Bool
 }
 
-// updateMedian adds the latency of an answer, and returns the median before it.
-func (c *Class) updateMedian(latency time.Duration) time.Duration {
+// RecordAnswer adds the latency of an answer, and returns the median before it.
+func (c *Class) RecordAnswer(latency time.Duration) time.Duration {
+	c.decreaseHedgeDelay()
 	median := max(cmp.Or(time.Duration(c.median.Load()), latency), minMedian)
 	c.median.Store(int64(median + time.Duration(cmp.Compare(latency, median))*median/medianStepDivisor))
 	return median
 }
 
-// GetHedgeDelay returns how long a request waits for an answer of server before it is repeated on another.
+// GetHedgeDelay returns how long a request waits for an answer before it is repeated on another.
 // A slow server gets few requests, mostly to detect its recovery, so those are hedged early.
-func (c *Class) GetHedgeDelay(server *Server) time.Duration {
-	if median := time.Duration(c.median.Load()); median > 0 && (server.IsSlow() || server.IsStalling()) {
+func (c *Class) GetHedgeDelay(isServerSlow bool) time.Duration {
+	if median := time.Duration(c.median.Load()); median > 0 && isServerSlow {
 		return min(median*3/2, c.getUsualHedgeDelay())
 	}
 	return c.getUsualHedgeDelay()

@@ -7,24 +7,27 @@ import (
 )
 
 const (
-	// These are the time constants of a LoadMeter. They exceed the usual age of a report, so that the routers' choice does not oscillate.
-	loadTimeConstant, orgLoadTimeConstant = 500 * time.Millisecond, time.Second
+	// loadTimeConstant is far above the usual age of a report, so that the routers' choice does not oscillate.
+	loadTimeConstant = time.Second
+	// searchCountWeight is the load of each search that runs or waits at the time of a report. A queue builds up faster than
+	// reports travel, so more weight, or a mean of its length, makes the routers move together (journal/load-spreading.md).
+	searchCountWeight = 1.0 / 16
 	// A LoadMeter forgets an organization that holds under minOrgLoad slots.
 	minOrgLoad = 0.001
 )
 
-// DecayingValue is a number that approaches a limit exponentially. It is not safe for concurrent use.
+// DecayingValue is a number that approaches 0 exponentially. It is not safe for concurrent use.
 type DecayingValue struct {
 	value      float64
 	updateTime time.Time
 }
 
-// GetValue returns the value at now, if it has approached limit since the last SetValue.
-func (v DecayingValue) GetValue(limit float64, timeConstant time.Duration, now time.Time) float64 {
-	if v.value == limit {
-		return limit
+// GetValue returns the value at now.
+func (v DecayingValue) GetValue(timeConstant time.Duration, now time.Time) float64 {
+	if v.value == 0 {
+		return 0
 	}
-	return limit + (v.value-limit)*math.Exp(-float64(max(now.Sub(v.updateTime), 0))/float64(timeConstant))
+	return v.value * math.Exp(-float64(max(now.Sub(v.updateTime), 0))/float64(timeConstant))
 }
 
 // SetValue sets the value at now.
@@ -41,14 +44,11 @@ type LoadMeter struct {
 }
 
 // CountSearches adds delta to the number of searches that run or wait.
-func (m *LoadMeter) CountSearches(delta int, now time.Time) {
-	m.load.SetValue(m.GetLoad(now), now)
-	m.searchCount += delta
-}
+func (m *LoadMeter) CountSearches(delta int) { m.searchCount += delta }
 
-// GetLoad returns the recent mean number of searches that run or wait.
+// GetLoad returns the recent mean number of running searches, plus a small part of those that run or wait now.
 func (m *LoadMeter) GetLoad(now time.Time) float64 {
-	return m.load.GetValue(float64(m.searchCount), loadTimeConstant, now)
+	return m.load.GetValue(loadTimeConstant, now) + searchCountWeight*float64(m.searchCount)
 }
 
 // RecordRunTime records that a search of org has run for runTime.
@@ -56,10 +56,10 @@ func (m *LoadMeter) RecordRunTime(org string, runTime time.Duration, now time.Ti
 	if m.orgLoads == nil {
 		m.orgLoads = map[string]*DecayingValue{}
 	}
-	if now.Sub(m.pruneTime) > orgLoadTimeConstant {
+	if now.Sub(m.pruneTime) > loadTimeConstant {
 		m.pruneTime = now
 		maps.DeleteFunc(m.orgLoads, func(_ string, load *DecayingValue) bool {
-			return load.GetValue(0, orgLoadTimeConstant, now) < minOrgLoad
+			return load.GetValue(loadTimeConstant, now) < minOrgLoad
 		})
 	}
 	load := m.orgLoads[org]
@@ -67,13 +67,15 @@ func (m *LoadMeter) RecordRunTime(org string, runTime time.Duration, now time.Ti
 		load = &DecayingValue{}
 		m.orgLoads[org] = load
 	}
-	load.SetValue(load.GetValue(0, orgLoadTimeConstant, now)+float64(runTime)/float64(orgLoadTimeConstant), now)
+	for _, mean := range [...]*DecayingValue{load, &m.load} {
+		mean.SetValue(mean.GetValue(loadTimeConstant, now)+float64(runTime)/float64(loadTimeConstant), now)
+	}
 }
 
 // GetOrgLoad returns the recent mean number of running searches of org.
 func (m *LoadMeter) GetOrgLoad(org string, now time.Time) float64 {
 	if load := m.orgLoads[org]; load != nil {
-		return load.GetValue(0, orgLoadTimeConstant, now)
+		return load.GetValue(loadTimeConstant, now)
 	}
 	return 0
 }

@@ -45,8 +45,7 @@ func (s *Server) addSample(slowness float64) {
 
 // RecordAnswer records that the server answered a request of class after latency.
 func (s *Server) RecordAnswer(class *Class, latency time.Duration) {
-	s.addSample(min(float64(latency)/float64(class.updateMedian(latency)), maxAnsweredSlowness))
-	class.decreaseHedgeDelay()
+	s.addSample(min(float64(latency)/float64(class.RecordAnswer(latency)), maxAnsweredSlowness))
 }
 
 // RecordFailure records that the server refused or failed a request, or that a later attempt on another server overtook it.

@@ -24,7 +24,7 @@ const (
 // The state of a node, by which routers choose replicas.
 type NodeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The recent mean number of searches that hold a slot or wait for one.
+	// The recent mean number of slots that searches hold, plus a sixteenth of the searches that hold one or wait for one now.
 	Load float32 `protobuf:"fixed32,1,opt,name=load,proto3" json:"load,omitempty"`
 	// Whether searches have recently read their indexes from the disk.
 	IsPaging bool `protobuf:"varint,2,opt,name=is_paging,json=isPaging,proto3" json:"is_paging,omitempty"`

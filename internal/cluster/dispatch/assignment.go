@@ -29,7 +29,7 @@ func getBatchLimit(targetCount int, hasCostlyCalls bool) int {
 }
 
 // assignTargets chooses a node for each of targets. Those of one node share calls.
-func (d *Dispatcher) assignTargets(targets []Target, hasCostlyCalls bool) ([]assignment, error) {
+func (d *Dispatcher) assignTargets(targets []Target, hasCostlyCalls bool, draw float64) ([]assignment, error) {
 	assignments := make([]assignment, 0, min(len(targets), maxBatchCount))
 	limit := getBatchLimit(len(targets), hasCostlyCalls)
 	for index, target := range targets {
@@ -37,7 +37,7 @@ func (d *Dispatcher) assignTargets(targets []Target, hasCostlyCalls bool) ([]ass
 		if err != nil {
 			return nil, err
 		}
-		node, _ := d.chooseNode(target, d.omitStaleReplicas(target.PartitionID, replicas))
+		node, _ := d.chooseNode(target, replicas, draw)
 		if open := findOpenAssignment(assignments, node.ID, limit); open != nil {
 			open.indexes = append(open.indexes, index)
 		} else {

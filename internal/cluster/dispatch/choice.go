@@ -5,55 +5,113 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/balance"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
 const (
-	// usualReplicaCount sizes the buffers of a choice.
-	usualReplicaCount = 8
-	// pagingLoadMargin requests of each replica are ignored while most replicas are short of memory: leaving the preferred
-	// one would read the partition from another disk (journal/cold-reads.md).
-	pagingLoadMargin = 32
+	// A replica's cost is its delay, times these factors at a utilization of 1 and at a loss rate of 1. That rate is
+	// cubed, since every replica loses to some hedges.
+	busyCostFactor, losingCostFactor = 5, 65
+	// A replica keeps its organizations up to costTolerance times the lowest cost.
+	costTolerance = 2
+	// A node at maxHedgeUtilization is saturated, since links, writes and other processes use some of its cores.
+	maxHedgeUtilization = 1.0
+	// While most replicas are short of memory, their searches mostly wait for the disk, and so count for 1/pagingLoadDivisor.
+	// Leaving the preferred one would read the partition from another disk (journal/cold-reads.md).
+	pagingLoadDivisor, pagingCostTolerance = 4, 4
 )
 
 // getRank orders the replicas of a target, lowest first. It is a rendezvous hash, so all routers prefer the same replica, and
 // only that one fills its caches and indexes single edits. The partitions of one AffinityKey prefer the same nodes, and so share calls.
 func (t Target) getRank(node clustermap.Node) uint64 {
-	if node.ID == t.NodeID {
-		return 0
-	}
 	var hash rand.PCG
 	hash.Seed(cmp.Or(t.AffinityKey, uint64(t.PartitionID)), uint64(node.ID))
 	return hash.Uint64()
 }
 
-// chooseNode returns the first of replicas, by rank, that is neither clearly slower nor busier than another. It omits the nodes of excluded.
-func (d *Dispatcher) chooseNode(target Target, replicas []clustermap.Node, excluded ...[]clustermap.Node) (_ clustermap.Node, found bool) {
-	ranked := append(make([]clustermap.Node, 0, usualReplicaCount), replicas...)
-	slices.SortFunc(ranked, func(left, right clustermap.Node) int { return cmp.Compare(target.getRank(left), target.getRank(right)) })
-	peers, pagingCount, ignoredLoad := make([]*peer, 0, usualReplicaCount), 0, 0.0
-	for i, node := range ranked {
-		if peers = append(peers, d.getPeer(node.ID)); peers[i].isPaging() {
+// replicaEstimate is what a Dispatcher expects of one replica.
+type replicaEstimate struct {
+	loadEstimate
+	peer   *peer
+	health health
+	delay  time.Duration
+}
+
+// computeWaitCost returns the expected wait for the replica, in nanoseconds.
+func (e replicaEstimate) computeWaitCost() float64 {
+	return float64(e.delay) * (1 + (busyCostFactor-1)*e.utilization)
+}
+
+func (e replicaEstimate) computeCost() float64 {
+	return e.computeWaitCost() * (1 + (losingCostFactor-1)*e.lossRate*e.lossRate*e.lossRate)
+}
+
+// estimateReplicas appends an estimate for each of replicas. It also returns the tolerance of their costs.
+func (d *Dispatcher) estimateReplicas(estimates []replicaEstimate, target Target, replicas []clustermap.Node) (_ []replicaEstimate, tolerance float64) {
+	now, pagingCount := time.Now(), 0
+	for i, node := range replicas {
+		peer := d.getPeer(node.ID)
+		if estimates = append(estimates, replicaEstimate{peer.estimateLoad(target, now), peer, peer.getHealth(), peer.EstimateDelay(now)}); estimates[i].isPaging {
 			pagingCount++
 		}
 	}
-	if 2*pagingCount > len(ranked) {
-		ignoredLoad = pagingLoadMargin
+	if 2*pagingCount <= len(replicas) {
+		return estimates, costTolerance
 	}
-	candidates := make([]balance.Candidate, 0, usualReplicaCount)
-	for i, node := range ranked {
-		// An excluded node has not missed a turn.
-		candidate := balance.Candidate{Cost: math.Inf(1)}
-		if !slices.ContainsFunc(excluded, func(nodes []clustermap.Node) bool { return slices.Contains(nodes, node) }) {
-			candidate = balance.Candidate{Server: &peers[i].Server, Cost: peers[i].estimateCost(ignoredLoad)}
+	for i := range estimates {
+		estimates[i].utilization /= pagingLoadDivisor
+		estimates[i].orgUtilization /= pagingLoadDivisor
+	}
+	return estimates, pagingCostTolerance
+}
+
+// chooseNode returns the replica for a read of target, among the healthiest that are not in excluded. draw is uniform in [0, 1).
+// It may probe a replica that is avoided for its delay.
+func (d *Dispatcher) chooseNode(target Target, replicas []clustermap.Node, draw float64, excluded ...[]clustermap.Node) (_ clustermap.Node, found bool) {
+	estimates, tolerance := d.estimateReplicas(make([]replicaEstimate, 0, balance.UsualReplicaCount), target, replicas)
+	bestHealth := unready
+	for i, node := range replicas {
+		if slices.ContainsFunc(excluded, func(nodes []clustermap.Node) bool { return slices.Contains(nodes, node) }) {
+			estimates[i].health = unready + 1
+		} else if node.ID == target.NodeID && estimates[i].health == responsive {
+			return node, true
 		}
-		candidates = append(candidates, candidate)
+		bestHealth = min(bestHealth, estimates[i].health)
 	}
-	index := balance.ChooseCandidate(candidates, 0, func(index int) { go d.measureRoundTrip(ranked[index]) })
+	candidates := make([]balance.Replica, 0, balance.UsualReplicaCount)
+	for i, estimate := range estimates {
+		candidates = append(candidates, balance.Replica{Cost: estimate.computeCost(), Rank: target.getRank(replicas[i]), OrgLoad: estimate.orgUtilization / spreadUtilization})
+		if estimate.health != bestHealth {
+			candidates[i].Cost = math.Inf(1)
+		}
+	}
+	index := balance.ChooseReplica(candidates, tolerance, draw)
 	if index < 0 {
 		return clustermap.Node{}, false
 	}
-	return ranked[index], true
+	// In an overload, a probe for each avoided replica would multiply the calls.
+	if other := rand.IntN(len(replicas)); estimates[other].health == responsive && estimates[other].delay > estimates[index].delay*3/2 && estimates[other].peer.AdmitProbe(false) {
+		go d.measureRoundTrip(replicas[other])
+	}
+	return replicas[index], true
+}
+
+// hasBetterReplica reports whether a read of target that has waited for the nodes of running can gain from a hedge. It cannot if the
+// other replicas are saturated, or cost much more: it is then probably waiting for one of those in its barrier.
+func (d *Dispatcher) hasBetterReplica(target Target, replicas, running []clustermap.Node, waitTime time.Duration) bool {
+	estimates, _ := d.estimateReplicas(make([]replicaEstimate, 0, balance.UsualReplicaCount), target, replicas)
+	runningCost, otherCost := math.Inf(1), math.Inf(1)
+	for i, estimate := range estimates {
+		switch {
+		case estimate.health != responsive:
+		case slices.Contains(running, replicas[i]):
+			runningCost = min(runningCost, estimate.computeWaitCost())
+		case estimate.utilization < maxHedgeUtilization:
+			otherCost = min(otherCost, estimate.computeWaitCost())
+		}
+	}
+	return otherCost <= max(costTolerance*runningCost, float64(waitTime)/4)
 }

@@ -16,7 +16,7 @@ import (
 )
 
 func (f *fixture) findFirstNode(target Target) clustermap.NodeID {
-	assignments, err := f.assignTargets([]Target{target}, false)
+	assignments, err := f.assignTargets([]Target{target}, false, 0)
 	require.NoError(f.t, err)
 	return assignments[0].node.ID
 }
@@ -51,15 +51,23 @@ func TestAffinityKeysSpreadEvenlyAndKeepTheirReplica(t *testing.T) {
 
 func TestBusyReplicaIsLeftLaterWhileMostReplicasArePaging(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		target := Target{PartitionID: 1}
-		preferred := f.findFirstNode(target)
-		f.getPeer(preferred).RunningCount.Store(pagingLoadMargin)
-		f.getPeer(1).recordReport(&pb.NodeReport{IsPaging: true})
-		require.NotEqual(t, preferred, f.findFirstNode(target))
-		f.getPeer(2).recordReport(&pb.NodeReport{IsPaging: true})
-		require.Equal(t, preferred, f.findFirstNode(target))
-		f.getPeer(preferred).RunningCount.Store(2 * pagingLoadMargin)
-		require.NotEqual(t, preferred, f.findFirstNode(target))
+		// countKeys returns how many of 3,000 organizations use node 3.
+		countKeys := func(load float32) (keyCount int) {
+			f.getPeer(3).recordReport(&pb.NodeReport{Load: load}, 0)
+			for key := range uint64(3000) {
+				if f.findFirstNode(Target{PartitionID: 1, AffinityKey: key + 1}) == 3 {
+					keyCount++
+				}
+			}
+			return keyCount
+		}
+		idleCount := countKeys(0)
+		require.Equal(t, idleCount, countKeys(defaultCoreCount/4))
+		f.getPeer(1).recordReport(&pb.NodeReport{IsPaging: true}, 0)
+		require.Zero(t, countKeys(3*defaultCoreCount))
+		f.getPeer(2).recordReport(&pb.NodeReport{IsPaging: true}, 0)
+		require.Equal(t, idleCount, countKeys(3*defaultCoreCount))
+		require.Less(t, countKeys(8*defaultCoreCount), idleCount/100)
 	})
 }
 

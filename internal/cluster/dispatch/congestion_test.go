@@ -146,7 +146,7 @@ func TestCongestedNodeAnswersItsProbe(t *testing.T) {
 		f.nodes[1].roundTripDelay.Store(int64(2 * probeInterval))
 		f.recordLateRoundTrips(probeInterval)
 		f.measureRoundTrip(f.getMap().Nodes[0])
-		require.False(t, f.getPeer(1).suspected.Load())
+		require.False(t, f.getPeer(1).isSuspected())
 	})
 }
 
@@ -211,7 +211,7 @@ func TestLateHedgesDoNotKeepANodeSuspected(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		f.suspectNode(f.getMap().Nodes[0])
 		time.Sleep(2 * probeInterval)
-		require.False(t, f.getPeer(1).suspected.Load())
+		require.False(t, f.getPeer(1).isSuspected())
 		requests.Wait()
 	})
 }
@@ -249,6 +249,6 @@ func TestPromptAnswerAdmitsCallsWithoutTokens(t *testing.T) {
 		require.True(t, f.AdmitExtraCall())
 		f.expectReply(f.callWrite, 2)
 		time.Sleep(probeInterval)
-		require.False(t, f.getPeer(3).suspected.Load())
+		require.False(t, f.getPeer(3).isSuspected())
 	})
 }

@@ -112,7 +112,7 @@ func CallFirstReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace
 	if err != nil {
 		return reply, err
 	}
-	node := replicas[max(0, slices.IndexFunc(replicas, func(node clustermap.Node) bool { return !d.getPeer(node.ID).isUnready.Load() }))]
+	node := replicas[max(0, slices.IndexFunc(replicas, func(node clustermap.Node) bool { return d.getPeer(node.ID).getHealth() != unready }))]
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	result := runAttempt(ctx, d, node, transport.InteractiveTraffic, call)

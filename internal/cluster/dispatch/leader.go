@@ -151,12 +151,12 @@ func (c *leaderCall[Reply]) startNextAttempt(ctx context.Context, replicas []clu
 	}
 	if !found && len(c.running) == 0 && len(c.failed) == 0 {
 		path = callPath{node: replicas[0]} // The preferred leader.
-		found = !c.dispatcher.getPeer(path.node.ID).suspected.Load()
+		found = !c.dispatcher.getPeer(path.node.ID).isSuspected()
 	}
 	if !found && len(c.running) == 0 {
 		untried := slices.DeleteFunc(slices.Clone(replicas), func(node clustermap.Node) bool { return !c.isUntried(callPath{node: node}) })
 		path = callPath{}
-		path.node, found = c.dispatcher.chooseNode(Target{AffinityKey: rand.Uint64()}, untried)
+		path.node, found = c.dispatcher.chooseNode(Target{AffinityKey: rand.Uint64()}, untried, 0)
 	}
 	if found {
 		c.startAttempt(ctx, path)
@@ -179,8 +179,8 @@ func (c *leaderCall[Reply]) findPathToLeader() (callPath, bool) {
 	leader, found := d.getMap().FindNode(id.(clustermap.NodeID))
 	path := callPath{node: leader}
 	hasFailed := path == c.unavailablePath
-	if peer := d.getPeer(leader.ID); found && (hasFailed || peer.suspected.Load()) {
-		if follower, silentNode := d.getLookup(c.id).getSources(); follower.ID != leader.ID && (hasFailed || silentNode == leader.ID || peer.isUnready.Load()) {
+	if peer := d.getPeer(leader.ID); found && (hasFailed || peer.isSuspected()) {
+		if follower, silentNode := d.getLookup(c.id).getSources(); follower.ID != leader.ID && (hasFailed || silentNode == leader.ID || peer.getHealth() == unready) {
 			path.proxy = follower
 		}
 	}

@@ -42,7 +42,7 @@ func (c *readCall[Reply]) handleOverdueResult(result batchResult[Reply], batchIn
 	if result.err == nil {
 		if reply := result.reply.Replies[batchIndex]; isFirst || getLag(reply) < state.overdue.lag {
 			if !isFirst {
-				c.dispatcher.getPeer(target.NodeID).markStale(target.PartitionID)
+				c.dispatcher.getPeer(target.NodeID).recordLoss(target.PartitionID, staleLossWeight)
 			}
 			c.replies[index], target.NodeID, state.overdue.lag = reply, result.node.ID, getLag(reply)
 		}
@@ -58,9 +58,9 @@ func (c *readCall[Reply]) handleOverdueResult(result batchResult[Reply], batchIn
 func (c *readCall[Reply]) planReplacement(index int) {
 	d, state := c.dispatcher, &c.states[index]
 	if replicas, err := d.getReplicas(c.Targets[index].PartitionID); err == nil {
-		if node, found := d.chooseNode(c.Targets[index], replicas, state.overdue.askedNodes); found {
+		if node, found := d.chooseNode(c.Targets[index], replicas, c.draw, state.overdue.askedNodes); found {
 			timeout := replacementTimeout
-			if len(state.running) == 0 && d.getPeer(node.ID).suspected.Load() {
+			if len(state.running) == 0 && d.getPeer(node.ID).isSuspected() {
 				timeout = lateHedgeDelay
 			}
 			state.overdue.askedNodes, state.overdue.deadline = append(state.overdue.askedNodes, node), time.Now().Add(timeout)

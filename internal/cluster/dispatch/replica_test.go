@@ -81,7 +81,7 @@ func TestOnlyRejectedRepliesOfABatchAreRepeated(t *testing.T) {
 func TestCostlyReadHasFewerCalls(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for hasCostlyCalls, expectedCount := range map[bool]int{false: maxBatchCount, true: maxCostlyBatchCount} {
-			assignments, err := f.assignTargets(slices.Repeat(listAllTargets(), maxBatchCount), hasCostlyCalls)
+			assignments, err := f.assignTargets(slices.Repeat(listAllTargets(), maxBatchCount), hasCostlyCalls, 0)
 			if err != nil || len(assignments) != expectedCount {
 				t.Errorf("hasCostlyCalls=%v: %d calls and error %v, expected %d", hasCostlyCalls, len(assignments), err, expectedCount)
 			}
@@ -92,7 +92,7 @@ func TestCostlyReadHasFewerCalls(t *testing.T) {
 func TestAssignmentsAreFewAndFollowPreferenceAndLoad(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		countTargets := func(targets []Target) (countsByNode map[clustermap.NodeID]int, callCount int) {
-			assignments, err := f.assignTargets(targets, false)
+			assignments, err := f.assignTargets(targets, false, 0)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -106,31 +106,18 @@ func TestAssignmentsAreFewAndFollowPreferenceAndLoad(t *testing.T) {
 		if _, callCount := countTargets(targets); callCount != partitionCount/maxBatchTargetCount {
 			t.Errorf("callCount is %d, expected %d", callCount, partitionCount/maxBatchTargetCount)
 		}
-		f.getPeer(1).RunningCount.Store(10)
-		f.getPeer(2).RunningCount.Store(10)
+		f.getPeer(1).runningCount.Store(10)
+		f.getPeer(2).runningCount.Store(10)
 		if counts, _ := countTargets(targets); counts[3] != partitionCount {
 			t.Errorf("counts are %v, expected all on the idle node 3", counts)
 		}
 		for i := range targets {
 			targets[i].NodeID = clustermap.NodeID(min(i+1, 3))
 		}
-		f.getPeer(3).RunningCount.Store(10)
-		f.getPeer(2).suspected.Store(true)
+		f.getPeer(3).runningCount.Store(10)
+		f.getPeer(2).health.Store(int32(suspected))
 		if counts, _ := countTargets(targets); counts[1] != 1 || counts[2] != 0 {
 			t.Errorf("counts are %v, expected one on the preferred node 1, and none on the suspected node 2", counts)
 		}
 	})
-}
-
-func TestReportedLoadFades(t *testing.T) {
-	var p peer
-	p.recordReport(&pb.NodeReport{Load: 8})
-	p.reportTime.Add(int64(loadReportLifetime))
-	if cost := p.estimateCost(0); cost < p.EstimateCost(8) {
-		t.Errorf("cost is %g after a report of 8", cost)
-	}
-	p.reportTime.Add(-2 * int64(loadReportLifetime))
-	if cost := p.estimateCost(0); cost != 1 {
-		t.Errorf("cost is %g after the report's lifetime, expected 1", cost)
-	}
 }

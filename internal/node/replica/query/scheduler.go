@@ -27,9 +27,14 @@ var errNoSlot = apierror.New(apierror.Overloaded, "the node has no capacity for 
 
 // scheduler shares the cores among organizations by the time that their searches use. A free slot goes to the organization that
 // has used the least, and within it to the search that has waited longest. Searches give their slots back after each time slice.
+//
+// Searches do not block, and Go polls the network only if a thread is idle, or after 10 ms. So a slice is surplus if its
+// organization, or all long searches, have three quarters of the threads without it. It starts only after a poll.
 type scheduler struct {
 	coreCount int
 	isPaging  func() bool
+	// waitForPoll is pressure.WaitForPoll.
+	waitForPoll func()
 
 	// mutex guards the fields below, and those of orgShare.
 	mutex sync.Mutex
@@ -59,13 +64,13 @@ type ticket struct {
 	creationTime, sliceStart time.Time
 	isStarted, isRunning     bool
 	// isLongSlice means that the running slice counts toward longCount.
-	isLongSlice bool
+	isLongSlice, isSurplusSlice bool
 	// granted receives when a ticket that had to wait is running.
 	granted chan struct{}
 }
 
 func newScheduler(coreCount int, isPaging func() bool) *scheduler {
-	return &scheduler{coreCount: coreCount, isPaging: isPaging, orgs: map[string]*orgShare{}}
+	return &scheduler{coreCount: coreCount, isPaging: isPaging, waitForPoll: pressure.WaitForPoll, orgs: map[string]*orgShare{}}
 }
 
 // buildReport returns the node's load, for a reply to org.
@@ -96,6 +101,7 @@ func (s *scheduler) acquireSlot(ctx context.Context, org string) (*ticket, error
 		t.release()
 		return nil, errNoSlot
 	}
+	t.delaySurplusSlice()
 	return t, nil
 }
 
@@ -105,7 +111,7 @@ func (s *scheduler) tryAcquireSlot(org string) *ticket {
 	t := s.newTicketLocked(org)
 	isRunning := len(s.waiting) == 0 && s.requestSlotLocked(t)
 	s.mutex.Unlock()
-	if !isRunning {
+	if !isRunning || t.isSurplusSlice {
 		t.release()
 		return nil
 	}
@@ -119,9 +125,8 @@ func (s *scheduler) newTicketLocked(name string) *ticket {
 		s.orgs[name] = org
 	}
 	org.ticketCount++
-	t := &ticket{scheduler: s, org: org, creationTime: time.Now()}
-	s.meter.CountSearches(1, t.creationTime)
-	return t
+	s.meter.CountSearches(1)
+	return &ticket{scheduler: s, org: org, creationTime: time.Now()}
 }
 
 // requestSlotLocked queues t. If it returns false, t.granted receives later.
@@ -142,16 +147,16 @@ func (s *scheduler) grantSlotsLocked() {
 	if s.isPaging() {
 		threadCount *= pressure.PagingConcurrencyFactor
 	}
-	// Searches do not block, so neither one organization nor all long searches may take the last thread from the network poller.
+	// Neither one organization nor all long searches get the last slot.
 	slotCount, shareCount := threadCount+max(1, threadCount/4), max(1, threadCount*3/4)
 	canRun := func(t *ticket) bool {
 		mayStart := t.org.startedCount < maxStartedPerCore*s.coreCount && t.org.longTicketCount < slotCount
-		return (t.isStarted || mayStart) && (t.org.longTicketCount == 0 || s.longCount < shareCount)
+		return (t.isStarted || mayStart) && (t.org.longTicketCount == 0 || s.longCount < slotCount-1)
 	}
 	for s.runningCount < slotCount {
 		var next *ticket
 		for _, org := range s.waiting {
-			if org.runningCount < shareCount && (next == nil || org.usedTime < next.org.usedTime) {
+			if org.runningCount < slotCount-1 && (next == nil || org.usedTime < next.org.usedTime) {
 				if index := slices.IndexFunc(org.waiters, canRun); index >= 0 {
 					next = org.waiters[index]
 				}
@@ -160,6 +165,7 @@ func (s *scheduler) grantSlotsLocked() {
 		if next == nil {
 			return
 		}
+		next.isSurplusSlice = next.org.runningCount >= shareCount || next.org.longTicketCount > 0 && s.longCount >= shareCount
 		s.startSliceLocked(next)
 	}
 }
@@ -206,6 +212,14 @@ func (s *scheduler) countRunningLocked(t *ticket, delta int) {
 	}
 }
 
+// delaySurplusSlice follows the grant of a slot.
+func (t *ticket) delaySurplusSlice() {
+	if t.isSurplusSlice {
+		t.scheduler.waitForPoll()
+		t.sliceStart = time.Now()
+	}
+}
+
 // getWaitTime returns how long a running ticket has waited for slots, or 0 if t is nil.
 func (t *ticket) getWaitTime() time.Duration {
 	if t == nil {
@@ -229,8 +243,10 @@ func (t *ticket) yieldSlot(ctx context.Context) error {
 		select {
 		case <-t.granted:
 		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
+	t.delaySurplusSlice()
 	return ctx.Err()
 }
 
@@ -250,7 +266,7 @@ func (t *ticket) release() {
 	if t.isStarted {
 		t.org.startedCount--
 	}
-	s.meter.CountSearches(-1, time.Now())
+	s.meter.CountSearches(-1)
 	if t.org.ticketCount--; t.org.ticketCount == 0 {
 		delete(s.orgs, t.org.name)
 	}

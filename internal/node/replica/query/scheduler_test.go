@@ -8,11 +8,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 const testCoreCount = 4
+
+func newTestScheduler() *scheduler {
+	s := newScheduler(testCoreCount, func() bool { return false })
+	s.waitForPoll = func() {}
+	return s
+}
 
 // runSearch holds a slot for duration, in time slices.
 func runSearch(ctx context.Context, s *scheduler, org string, duration time.Duration) (usedTime time.Duration, err error) {
@@ -33,7 +41,7 @@ func runSearch(ctx context.Context, s *scheduler, org string, duration time.Dura
 func TestFloodsShareCoresEquallyAndDelayNoShortSearch(t *testing.T) {
 	for _, floodDuration := range []time.Duration{time.Millisecond, 10 * time.Millisecond, time.Minute} {
 		fakeclock.RunTest(t, func(t *testing.T) {
-			s := newScheduler(testCoreCount, func() bool { return false })
+			s := newTestScheduler()
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
 			var usedTimes [4]atomic.Int64
@@ -68,7 +76,7 @@ func TestFloodsShareCoresEquallyAndDelayNoShortSearch(t *testing.T) {
 
 func TestExcessSearchesOfOneOrgAreRefused(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
-		s := newScheduler(testCoreCount, func() bool { return false })
+		s := newTestScheduler()
 		var answeredCount atomic.Int64
 		var clients sync.WaitGroup
 		start := time.Now()
@@ -89,15 +97,21 @@ func TestExcessSearchesOfOneOrgAreRefused(t *testing.T) {
 
 func TestFourFloodsOfLongSearchesLeaveAThreadAndHoldFewBuffers(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
-		s := newScheduler(testCoreCount, func() bool { return false })
+		s := newTestScheduler()
+		// No poll happens, as if other work kept a thread busy. A surplus slice then holds its slot without running.
 		ctx, cancel := context.WithCancel(t.Context())
+		var pollingCount atomic.Int64
+		s.waitForPoll = func() {
+			pollingCount.Add(1)
+			<-ctx.Done()
+		}
 		var clients sync.WaitGroup
 		maxRunningCount, maxStartedCount := 0, 0
 		for number := range 200 {
 			clients.Go(func() { _, _ = runSearch(ctx, s, fmt.Sprint(number%4), time.Minute) })
 			time.Sleep(10*time.Millisecond + time.Microsecond)
 			if s.mutex.Lock(); number > 8 {
-				maxRunningCount, maxStartedCount = max(maxRunningCount, s.runningCount), max(maxStartedCount, s.orgs["0"].startedCount)
+				maxRunningCount, maxStartedCount = max(maxRunningCount, s.runningCount-int(pollingCount.Load())), max(maxStartedCount, s.orgs["0"].startedCount)
 			}
 			s.mutex.Unlock()
 			time.Sleep(50 * time.Millisecond)
@@ -107,4 +121,35 @@ func TestFourFloodsOfLongSearchesLeaveAThreadAndHoldFewBuffers(t *testing.T) {
 			t.Errorf("maxRunningCount=%d and maxStartedCount=%d with %d cores", maxRunningCount, maxStartedCount, testCoreCount)
 		}
 	})
+}
+
+func TestOneOrgUsesEveryIdleCoreAndLeavesASlot(t *testing.T) {
+	for _, searchDuration := range []time.Duration{time.Millisecond, 2 * longSearchTime} {
+		fakeclock.RunTest(t, func(t *testing.T) {
+			s := newTestScheduler()
+			var pollCount, usedTime atomic.Int64
+			s.waitForPoll = func() { pollCount.Add(1) }
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			var clients sync.WaitGroup
+			for range 2 * testCoreCount {
+				clients.Go(func() {
+					for ctx.Err() == nil {
+						used, _ := runSearch(ctx, s, "hot", searchDuration)
+						usedTime.Add(int64(used))
+					}
+				})
+			}
+			time.Sleep(4*time.Second + time.Microsecond)
+			report, start := s.buildReport("hot"), time.Now()
+			require.InDelta(t, testCoreCount, report.OrgLoad, 0.2)
+			require.InDelta(t, testCoreCount+0.5, report.Load, 0.2)
+			_, err := runSearch(t.Context(), s, "other", time.Millisecond)
+			require.NoError(t, err)
+			require.Equal(t, time.Millisecond, time.Since(start))
+			clients.Wait()
+			require.GreaterOrEqual(t, time.Duration(usedTime.Load()), testCoreCount*5*time.Second*99/100)
+			require.GreaterOrEqual(t, pollCount.Load(), int64(5*time.Second/timeSlice)*9/10, "the network is polled in each time slice")
+		})
+	}
 }
