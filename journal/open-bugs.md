@@ -26,7 +26,6 @@ Code was written for each, and the bug still shows.
 | 2 | The p99 in a build on nine machines | [Three changes lowered it, and no run kept the guards](search-load.md). |
 | 3 | [`erasures_keep_replacement_from_completing`](bugs/erasures_keep_replacement_from_completing.md) | [A prototype never caught up](interrupted-transfers.md#a-prototype). |
 | 3 | [`memory_grows_with_core_count`](bugs/memory_grows_with_core_count.md) | The only setting that met the bound took five times the collections. |
-| 3 | [`speed_check_removes_all_routers`](bugs/speed_check_removes_all_routers.md) | Several causes are fixed, and it shows rarely. |
 | 3 | [`slow_links_fail_readiness_check`](bugs/slow_links_fail_readiness_check.md) | A longer wait broke the bound of 5 s. Its row also has [`slow_reads_outlast_token_lease`](bugs/slow_reads_outlast_token_lease.md), which was not reached. |
 | 4 | [`late_clock_repeats_generation_id`](bugs/late_clock_repeats_generation_id.md) | A wider range of IDs broke cursors after a recovery. |
 | 4 | [`upgraded_replicas_stay_outside_copysets`](bugs/upgraded_replicas_stay_outside_copysets.md) | [Four kinds of exchange missed the goal, or copied too much](copyset-exchanges.md). |

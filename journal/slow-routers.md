@@ -20,3 +20,8 @@ a check, and then makes one call a second.
 ## Result
 
 `TestHAProxyLeavesAStallingRouterAndReturnsToIt` runs HAProxy 2.6 with the shipped configuration. The p99 behind HAProxy was not measured.
+
+## Removed
+
+The check was deleted with its package, 176 lines and a service between routers. Its gain was never measured, and it could [remove every router](bugs/speed_check_removes_all_routers.md) in a flood.
+`balance leastconn` remains, so a stalling router keeps more traffic than the check left it. `/readyz` still accepts the parameter, since refusing it would fail every router behind an existing configuration.

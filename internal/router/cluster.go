@@ -28,17 +28,8 @@ func (s *server) handleHealth(context.Context, *exchange) (response, error) {
 }
 
 // handleReadiness needs only one available partition. Otherwise one lost partition would take every router
-// out of its load balancer.
-func (s *server) handleReadiness(ctx context.Context, x *exchange) (response, error) {
-	switch check := x.request.URL.Query().Get("check"); check {
-	case "":
-	case "speed":
-		if err := s.speedMonitor.CheckSpeed(); err != nil {
-			return response{}, err
-		}
-	default:
-		return response{}, newInvalidError("check is %.40q, expected speed", check)
-	}
+// out of its load balancer. It ignores the parameter "check", which the load balancers of 0.4.0 send.
+func (s *server) handleReadiness(ctx context.Context, _ *exchange) (response, error) {
 	current := s.watcher.GetMap()
 	if current == nil {
 		return response{}, s.authorizer.AddRefusalCause(routing.ErrNoClusterMap)

@@ -8,6 +8,6 @@
 
 **Fix** Administrative requests have their own backend, which checks readiness but not speed, and ends the sessions of a router that fails. The others get a timeout of 15 s, or 2 minutes for a bulk request. With one backend, `shutdown-sessions` would also end the gates of a slow router.
 
-**Test** `e2e.TestHAProxyLeavesAStallingRouterAndReturnsToIt`.
+**Test** `e2e.TestHAProxyLeavesAPausedRouterAndReturnsToIt`.
 
 **Cost** Each router is checked twice, and listed twice in the configuration.

@@ -20,3 +20,5 @@ With all three, the script passed one run of 20 floods. In another, HAProxy stil
 **Test.** `routerspeed.TestRouterThatTakesOverTheLoadPassesUntilTheOtherIsBack`, `dispatch.TestFirstReplicaIsLeftOnlyAfterAFailedProbe`. Only the script covers the configuration.
 
 **Cost.** If half of the routers have failed the check, a further slow one is found up to 5 s later.
+
+**Later.** [The speed check was deleted](../slow-routers.md#removed), with its tests and this script.

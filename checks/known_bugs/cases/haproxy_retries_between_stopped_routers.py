@@ -42,7 +42,7 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         for router in cluster.routers[:1 if is_control else 2]:
             router.stop_process()
         statuses = [send_request(address, cluster.token, "DELETE", f"/v1/orgs/acme/groups/staff/members/user:u{index}?version=2") for index in range(REVOCATION_COUNT)]
-        assert cluster.send_request("GET", "/readyz?check=speed", router_index=2)[0] == 200
+        assert cluster.send_request("GET", "/readyz", router_index=2)[0] == 200
         return [200] * REVOCATION_COUNT, statuses
 
 

@@ -8,7 +8,6 @@ package dispatch
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -102,25 +101,6 @@ func runAttempt[Reply any](ctx context.Context, d *Dispatcher, node clustermap.N
 		}
 	}
 	return result
-}
-
-// CallFirstReplica makes one attempt, on the first replica of a group that has not failed a probe. So all processes call the same node, even if it is slow.
-func CallFirstReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace.PartitionID,
-	call func(context.Context, grpc.ClientConnInterface) (Reply, error),
-) (reply Reply, _ error) {
-	replicas, err := d.getReplicas(id)
-	if err != nil {
-		return reply, err
-	}
-	node := replicas[max(0, slices.IndexFunc(replicas, func(node clustermap.Node) bool { return d.getPeer(node.ID).getHealth() != unready }))]
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	result := runAttempt(ctx, d, node, transport.InteractiveTraffic, call)
-	if result.err != nil {
-		d.suspectNode(node)
-		return reply, result.err
-	}
-	return result.reply, nil
 }
 
 // buildTimeoutError reports a call that ended without a conclusive reply.

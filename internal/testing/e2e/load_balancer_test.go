@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -15,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
 
@@ -42,7 +42,7 @@ func (f *fixture) startHAProxy(binaryPath string) (_ *localcluster.Process, url 
 	return proxy, "http://" + address
 }
 
-func TestHAProxyLeavesAStallingRouterAndReturnsToIt(t *testing.T) {
+func TestHAProxyLeavesAPausedRouterAndReturnsToIt(t *testing.T) {
 	binaryPath, err := exec.LookPath("haproxy")
 	if err != nil {
 		t.Skip(err)
@@ -50,32 +50,22 @@ func TestHAProxyLeavesAStallingRouterAndReturnsToIt(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{RouterCount: 3, PartitionCount: 1})
 	proxy, url := f.startHAProxy(binaryPath)
 	proxyClient := connectFixture(t, []string{url}, f.Token).api
-	waitUntilLogged := func(pattern string) {
-		waitUntil(t, "HAProxy logs "+pattern, func() error {
-			if log := proxy.ReadLogTail(1 << 20); !regexp.MustCompile(pattern).MatchString(log) {
-				return fmt.Errorf("the log is %q", log)
-			}
-			return discardResult(proxyClient.Search(f.ctx, "acme", client.SearchRequest{Query: "q", User: "u"}))
-		})
-	}
-	ctx, endStalls := context.WithCancel(f.ctx)
-	var stalls sync.WaitGroup
-	defer stalls.Wait()
-	defer endStalls()
-	stalls.Go(func() {
-		for ctxtime.TrySleep(ctx, 50*time.Millisecond) {
-			assert.NoError(t, f.Routers[1].SetGroupPaused(true))
-			ctxtime.TrySleep(ctx, 200*time.Millisecond)
-			assert.NoError(t, f.Routers[1].SetGroupPaused(false))
+	matchLog := func(pattern string) error {
+		if log := proxy.ReadLogTail(1 << 20); !regexp.MustCompile(pattern).MatchString(log) {
+			return fmt.Errorf("the log is %q", log)
 		}
+		return nil
+	}
+	const failedCheck = `genswitch/router2 is DOWN, reason: Layer7 timeout`
+	require.NoError(t, f.Routers[1].SetGroupPaused(true))
+	waitUntil(t, "HAProxy logs "+failedCheck, func() error { return matchLog(failedCheck) })
+	require.NoError(t, f.Routers[1].SetGroupPaused(false))
+	waitUntil(t, "HAProxy uses the router again", func() error {
+		return cmp.Or(matchLog(failedCheck+`(?s:.*)genswitch/router2 is UP`),
+			discardResult(proxyClient.Search(f.ctx, "acme", client.SearchRequest{Query: "q", User: "u"})))
 	})
-	const failedCheck = `genswitch/router2 is DOWN, reason: Layer7 wrong status, code: 503`
-	waitUntilLogged(failedCheck)
-	endStalls()
-	waitUntilLogged(failedCheck + `(?s:.*)genswitch/router2 is UP`)
 
 	// Concurrent requests go to different routers.
-	stalls.Wait()
 	require.NoError(t, f.Routers[1].SetGroupPaused(true))
 	defer func() { assert.NoError(t, f.Routers[1].SetGroupPaused(false)) }()
 	ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
