@@ -166,9 +166,6 @@ func (q *Query) classifyClauses() {
 			for _, token := range first.Tokens {
 				q.Terms[token.Term].IsRequired = true
 			}
-			if len(first.Tokens) > 1 {
-				q.RequiredPhrases = append(q.RequiredPhrases, first)
-			}
 			q.RequiresPrefix = q.RequiresPrefix || first.HasPrefix() && q.ScoredPrefixCount == 1
 			c.IsImplied = !first.IsConstrained() && (!first.HasPrefix() || q.RequiresPrefix)
 		}

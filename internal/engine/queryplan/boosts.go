@@ -4,7 +4,7 @@ package queryplan
 // 1, so every bound of the sum of weights also bounds the score.
 type Boosts struct {
 	Words []WordForms
-	Pairs []WordPair
+	Pairs []WordPair // at most 32
 }
 
 // WordForms is a word of the query. Its fields are indexes in Plan.Terms.

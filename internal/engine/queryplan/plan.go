@@ -42,10 +42,9 @@ type Plan struct {
 	Clauses, Words []Clause
 	MinWordCount   int
 	RepeatedCount  int
-	// Every match has all of RequiredPhrases and none of ExcludedTerms, and if RequiresPrefix the only scored prefix.
-	RequiredPhrases []*Sequence
-	ExcludedTerms   []int
-	RequiresPrefix  bool
+	// Every match has none of ExcludedTerms, and if RequiresPrefix the only scored prefix.
+	ExcludedTerms  []int
+	RequiresPrefix bool
 
 	Highlights Highlights
 }

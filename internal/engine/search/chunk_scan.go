@@ -97,7 +97,7 @@ func (s *windowScanner) selectRemaining() {
 	totalBound := sumBounds(s.lists)
 	for _, list := range s.lists {
 		// The sums rule out the documents without a term that the threshold needs.
-		if list.term.IsRequired && len(s.lists) > 1 && totalBound-list.bound >= s.getMinTermScore() && !c.remaining.IsEmpty() {
+		if list.isRequired && len(s.lists) > 1 && totalBound-list.bound >= s.getMinTermScore() && !c.remaining.IsEmpty() {
 			c.remaining.RetainAll(c.presence.findPresent(s.source.segment, list.Postings, c.documentRange, c.remaining))
 		}
 	}

@@ -25,7 +25,7 @@ func (s *matcher) visitCompleted(alternative *queryplan.Sequence, documents docu
 	}
 	c := &s.completed
 	s.batch = slices.AppendSeq(s.batch[:0], documents.ListBits)
-	for pending := s.selectByPhrase(s.listUnbounded(s.batch), alternative); len(pending) > 0; {
+	for pending := s.listCandidates(s.batch, alternative); len(pending) > 0; {
 		c.owners.ResetEmpty(s.source.segment.GetDocumentCount())
 		for c.starts, c.ends = c.starts[:0], c.ends[:0]; len(pending) > 0 && len(c.starts) < maxBatchPositions; {
 			pending = pending[s.evaluator.startBatch(pending):]

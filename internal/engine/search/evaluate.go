@@ -35,16 +35,22 @@ type evaluation struct {
 	prefixes              termScore
 	titleScore, bodyScore float64
 	remainingBound        float64 // of the terms that are not in the score yet
-	bestChunk             uint32
-	chunkScores           []float64
+	// bound is that of the step, before boosts. The recency and the exact words multiply the score by at most maxFactor.
+	bound, maxFactor float64
+	// missingShare is the share of the pairs that the document lacks, among decidedPairs.
+	missingShare float64
+	decidedPairs uint32
+	bestChunk    uint32
+	chunkScores  []float64
 }
 
 // evaluator matches and scores a batch of documents. It reads one term for all of them at a time, and
 // drops those that it can before it reads the next.
 type evaluator struct {
-	lookup *Lookup
-	terms  []termScorer
-	ranked []*termScorer
+	lookup     *Lookup
+	terms      []termScorer
+	ranked     []*termScorer
+	pairShares []float64 // parallel to Boosts.Pairs
 	// expectsTerm selects the documents with a scored term, or else those that only prefixes match.
 	expectsTerm bool
 
@@ -63,6 +69,7 @@ type evaluator struct {
 
 func (e *evaluator) reset(lookup *Lookup, terms []termScorer, ranked []*termScorer) {
 	e.lookup, e.terms, e.ranked = lookup, terms, ranked
+	e.weighPairs()
 }
 
 // release drops e's references to the query and the view.
@@ -101,7 +108,7 @@ func (e *evaluator) startBatch(documents []pendingDocument) int {
 		next, source, document := &e.batch[i], &view.segments[documents[i].sourceIndex], documents[i].document
 		*next = evaluation{
 			candidate:   candidate{source: source, sourceIndex: documents[i].sourceIndex, document: document},
-			occurrences: e.occurrences[i*termCount:][:termCount], chunkScores: next.chunkScores[:0],
+			occurrences: e.occurrences[i*termCount:][:termCount], chunkScores: next.chunkScores[:0], maxFactor: 1,
 		}
 		e.remaining = append(e.remaining, next)
 		positionCount += source.segment.GetStart(document+1) - source.segment.GetStart(document)
@@ -157,7 +164,7 @@ func (e *evaluator) addAllTerms(threshold float64) {
 				continue
 			}
 			next.remainingBound -= float64(next.occurrences[term.index].bound)
-			if next.score+next.remainingBound >= threshold-roundingSlack {
+			if e.decidePairs(next, term); e.canReach(next, next.score+next.remainingBound, threshold) {
 				kept = append(kept, next)
 			}
 		}

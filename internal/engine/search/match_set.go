@@ -36,6 +36,8 @@ type matcher struct {
 	plausible    []uint32 // of removeRejected
 	phraseTokens []queryplan.Token
 	unbounded    []pendingDocument
+	undecided    []pendingDocument // of selectByFilter
+	isSelected   []bool            // likewise
 }
 
 // computeMatches sets s.matches to the documents of s.source that have the required terms and words, and
@@ -65,11 +67,11 @@ func (s *matcher) resetMatches() {
 // applyRequiredTerms leaves the documents with every required term in s.matches.
 func (s *matcher) applyRequiredTerms() error {
 	for _, list := range s.lists {
-		if !list.term.IsRequired || s.matches.documents.IsEmpty() {
+		if !list.isRequired || s.matches.documents.IsEmpty() {
 			break
 		}
 		var err error
-		if phrase := findRequiredPhrase(s.query, list.term.index); list == s.lists[0] && phrase != nil && len(s.listed) == 0 {
+		if phrase := s.findRequiredPhrase(list.term.index); list == s.lists[0] && phrase != nil && len(s.listed) == 0 {
 			err = s.setPhraseCandidates(list, phrase)
 		} else {
 			err = s.intersectPostings(s.matches.documents, list.Postings)
@@ -244,7 +246,7 @@ func (s *matcher) removeCompleted(alternative *queryplan.Sequence) error {
 // removeVerified is removeMatched for increasing documents that have all terms of alternative, which has no prefix.
 func (s *matcher) removeVerified(alternative *queryplan.Sequence, documents []uint32) error {
 	m, e := &s.matches, &s.evaluator
-	for range e.listBatches(s.selectByPhrase(s.listUnbounded(documents), alternative)) {
+	for range e.listBatches(s.listCandidates(documents, alternative)) {
 		matched, err := e.findSequence(alternative, e.remaining)
 		if err != nil {
 			return err
@@ -302,4 +304,12 @@ func (s *matcher) listUnbounded(documents []uint32) []pendingDocument {
 		s.unbounded = append(s.unbounded, pendingDocument{s.sourceIndex, document, math.Inf(1)})
 	}
 	return s.unbounded
+}
+
+// listCandidates is listUnbounded for those of documents that may contain alternative.
+func (s *matcher) listCandidates(documents []uint32, alternative *queryplan.Sequence) []pendingDocument {
+	if len(alternative.Tokens) < 2 {
+		return s.listUnbounded(documents)
+	}
+	return s.selectByPhrase(s.listUnbounded(documents), alternative)
 }

@@ -85,9 +85,9 @@ func (s *ranker) evaluateBand() error {
 	if s.collector.getGroup != nil {
 		s.band = s.selectGroupLeaders(s.band)
 	}
-	for _, phrase := range s.query.RequiredPhrases {
-		if len(s.band) > 2*minBandSize {
-			s.band = s.selectByPhrase(s.band, phrase)
+	for _, filter := range s.clauseFilters {
+		if len(s.band) > 2*minBandSize && filter.isSelective {
+			s.band = s.selectByFilter(s.band, filter)
 		}
 	}
 	if s.usesMatchSet && len(s.band) > 0 {
@@ -128,7 +128,7 @@ func (s *ranker) evaluateBatch(batch []pendingDocument) error {
 	e.remaining = e.remaining[:0]
 	for i, next := range batch {
 		if next.bound >= s.getMinTermScore() {
-			e.remaining = append(e.remaining, &e.batch[i])
+			e.remaining, e.batch[i].bound = append(e.remaining, &e.batch[i]), next.bound+s.prefixBound
 		}
 	}
 	s.setPrefixScores()
@@ -140,6 +140,7 @@ func (s *ranker) evaluateBatch(batch []pendingDocument) error {
 		return err
 	}
 	if threshold > 0 {
+		e.boundBoosts(threshold)
 		s.setTermBounds()
 	}
 	for _, next := range e.remaining {

@@ -11,16 +11,6 @@ import (
 // Intersecting the position lists of a phrase's tokens rules out most documents at a fraction of the evaluator's
 // cost. It is only a filter, since it also finds a phrase across the end of a title or a document.
 
-// findRequiredPhrase returns a phrase with term that every match contains, or nil.
-func findRequiredPhrase(q *queryplan.Plan, term int) *queryplan.Sequence {
-	for _, phrase := range q.RequiredPhrases {
-		if slices.ContainsFunc(phrase.Tokens, func(token queryplan.Token) bool { return token.Term == term }) {
-			return phrase
-		}
-	}
-	return nil
-}
-
 // orderPhrase sets s.phraseTokens to the complete tokens of phrase, from the rarest in a segment to the most frequent.
 func (s *matcher) orderPhrase(phrase *queryplan.Sequence, sourceIndex uint32) []queryplan.Token {
 	postings := s.lookup.getPostings(int(sourceIndex))
@@ -71,9 +61,6 @@ func (r *positionReader) selectByPairs(
 
 // selectByPhrase removes most documents without phrase from band. Their segments must have its terms.
 func (s *matcher) selectByPhrase(band []pendingDocument, phrase *queryplan.Sequence) []pendingDocument {
-	if len(phrase.Tokens) < 2 {
-		return band
-	}
 	r, kept := &s.reader, band[:0]
 	for len(band) > 0 {
 		sourceIndex := band[0].sourceIndex

@@ -2,7 +2,6 @@ package search
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/queryplan"
@@ -47,6 +46,7 @@ type termList struct {
 	// bound holds for every document that no step has considered.
 	bound         float64
 	readChampions bool
+	isRequired    bool                        // in every match of the plan
 	scanPriority  float64                     // windows sum the lists with the highest, and may probe the others
 	levelBounds   [segment.LevelCount]float32 // see getLevelBounds
 }
@@ -93,15 +93,16 @@ func (l *termList) getScanCost(source *segment.Segment) float64 {
 	return positionCost * float64(l.GetCount())
 }
 
-// segmentPlan is the state of the search in one segment.
+// segmentPlan is the state of the search in one segment, for all its matches or for those with one alternative of a clause.
 type segmentPlan struct {
 	source      *snapshot
 	sourceIndex uint32
 	postings    []segment.Postings // parallel to Plan.Terms
 	// lists holds the scored terms that the segment has: the required ones first, and then by frequency.
 	lists      []*termList
-	listed     []uint64 // if any, the addresses outside which no document is accepted
-	maxScore   float64  // of the terms, and later of a lone prefix
+	phrases    []*queryplan.Sequence // that every match of the plan contains
+	listed     []uint64              // if any, the addresses outside which no document is accepted
+	maxScore   float64               // of the terms, and later of a lone prefix
 	isFinished bool
 	// mask is nil until unmaskedCount documents have repaid it.
 	mask           documentSet
@@ -109,7 +110,7 @@ type segmentPlan struct {
 	isMaskNarrowed bool // see narrowMask
 }
 
-func (p *segmentPlan) isConjunctive() bool { return len(p.lists) > 0 && p.lists[0].term.IsRequired }
+func (p *segmentPlan) isConjunctive() bool { return len(p.lists) > 0 && p.lists[0].isRequired }
 
 // prefetchLists starts loading what the next step in the segment probably reads first.
 func (p *segmentPlan) prefetchLists(minScore float64) {
@@ -146,16 +147,17 @@ func sumBounds(lists []*termList) (sum float64) {
 
 // planner knows, for each segment of a pass, the postings and bounds of the terms and which documents may be accepted.
 type planner struct {
-	lookup      *Lookup
-	query       *queryplan.Plan
-	table       termTable
-	allPostings []segment.Postings // the buffer of Lookup.postings
-	reader      positionReader
-	filter      documentFilter
-	masks       maskBuilder
-	ranges      []documentRange
-	collector   collector
-	terms       []termScorer // parallel to query.terms
+	lookup        *Lookup
+	query         *queryplan.Plan
+	table         termTable
+	allPostings   []segment.Postings // the buffer of Lookup.postings
+	reader        positionReader
+	filter        documentFilter
+	masks         maskBuilder
+	ranges        []documentRange
+	clauseFilters []clauseFilter
+	collector     collector
+	terms         []termScorer // parallel to query.terms
 	// ranked holds the scored terms by descending chunk factor. Scores are summed in this order.
 	ranked      []*termScorer
 	saturations segment.FieldSaturations
@@ -168,6 +170,7 @@ type planner struct {
 	*segmentPlan            // of the segment that is being searched
 	termLists    []termList // for each segment of the pass and scored term
 	segmentWork  []int      // for each segment of the pass, as in membership.searchWork
+	branchLists  []termList // of copyPlan
 	listPointers []*termList
 }
 
@@ -224,8 +227,11 @@ func (s *planner) planSegments(first, end int) {
 	s.listPointers = slices.Grow(s.listPointers[:0], len(s.termLists))
 	for i := first; i < end; i++ {
 		if plan := (segmentPlan{source: &l.view.segments[i], sourceIndex: uint32(i), postings: l.getPostings(i)}); s.planLists(&plan) {
-			s.plans, postingCount = append(s.plans, plan), postingCount+plan.estimatePostingCount(q)
+			s.addPlans(plan)
 		}
+	}
+	for i := range s.plans {
+		postingCount += s.plans[i].estimatePostingCount(q)
 	}
 	if s.masks.listsAll(l.view, postingCount) {
 		for i := range s.plans {
@@ -252,7 +258,7 @@ func (s *planner) planLists(plan *segmentPlan) bool {
 			}
 			continue
 		}
-		list.Postings, list.term = &plan.postings[i], term
+		list.Postings, list.term, list.isRequired = &plan.postings[i], term, term.IsRequired
 		list.titleStep = boundMargin*titleStep*term.title.factor + minBound
 		list.chunkStep = boundMargin*chunkStep*term.chunk.factor + minBound
 		list.bound, list.readChampions = list.computeBound(list.MaxImpacts), list.Champions.GetCount() == 0
@@ -260,13 +266,6 @@ func (s *planner) planLists(plan *segmentPlan) bool {
 	}
 	plan.lists = s.listPointers[start:]
 	plan.maxScore = sumBounds(plan.lists)
-	getOrder := func(list *termList) int {
-		if list.term.IsRequired {
-			return list.GetCount() - math.MaxUint32
-		}
-		return list.GetCount()
-	}
-	slices.SortFunc(plan.lists, func(left, right *termList) int { return cmp.Compare(getOrder(left), getOrder(right)) })
 	return len(plan.lists) > 0 || q.ScoredPrefixCount > 0 || q.MatchesUnscored
 }
 

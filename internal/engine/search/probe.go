@@ -70,7 +70,7 @@ func selectCompetitive(documents []pendingDocument, minScore float64) []pendingD
 // getProbeBounds is getLevelBounds with the levels ruled out that no further step need consider.
 func (l *termList) getProbeBounds() [segment.LevelCount]float32 {
 	bounds := *l.getLevelBounds()
-	if l.term.IsRequired {
+	if l.isRequired {
 		bounds[segment.AbsentLevel] = float32(ruledOut)
 	}
 	for level := segment.RestLevel + 1; level < len(bounds) && l.readChampions; level++ {
@@ -127,7 +127,7 @@ func (l *termList) probeChunks(source *segment.Segment, documents []pendingDocum
 // probePositions lowers the bounds of the documents that lack a sparse term. It must follow probeChampions.
 func (s *prober) probePositions(list *termList, documents []pendingDocument) {
 	absentDelta, r := -list.getRestBound(), &s.reader
-	if list.term.IsRequired {
+	if list.isRequired {
 		absentDelta = ruledOut
 	}
 	if s.source.segment.IsExtended() {

@@ -53,7 +53,7 @@ func (s *stepper) searchListed() error {
 // isDrivenByPhrase reports whether the rarest required term is in a phrase whose occurrences rule out more than bounds do.
 func (s *stepper) isDrivenByPhrase() bool {
 	if s.lists[0].Levels == nil {
-		return findRequiredPhrase(s.query, s.lists[0].term.index) != nil
+		return s.findRequiredPhrase(s.lists[0].term.index) != nil
 	}
 	return s.hasRarePhrase() && s.getMinTermScore() < prunedShare*sumBounds(s.lists)
 }
@@ -87,7 +87,7 @@ func (s *stepper) isRarestSearchedAlone() bool {
 
 // estimateFinishCost returns the cost of the next step that reads more than champions.
 func (s *stepper) estimateFinishCost() (cost float64) {
-	if s.source.segment.IsExtended() && len(s.query.RequiredPhrases) == 0 {
+	if s.source.segment.IsExtended() && len(s.phrases) == 0 {
 		return min(s.estimateProbeCost(), s.estimateScanCost())
 	}
 	if s.isConjunctive() || s.isRarestSearchedAlone() {
@@ -127,7 +127,7 @@ func (s *stepper) selectChampions() (best *termList) {
 // with champions, if its words were independent.
 func (s *stepper) hasRarePhrase() bool {
 	const maxMatchesPerHit = 256
-	phrase := findRequiredPhrase(s.query, s.lists[0].term.index)
+	phrase := s.findRequiredPhrase(s.lists[0].term.index)
 	if phrase == nil {
 		return false
 	}
@@ -179,7 +179,7 @@ func (s *stepper) searchList(list *termList) error {
 // searchPositions is searchList by the term's positions.
 func (s *stepper) searchPositions(list *termList) error {
 	r, source, totalBound := &s.reader, s.source.segment, sumBounds(s.lists)
-	phrase := findRequiredPhrase(s.query, list.term.index)
+	phrase := s.findRequiredPhrase(list.term.index)
 	return s.visitReadable(&list.PositionList, func(positions []uint32) error {
 		if phrase != nil {
 			positions, _ = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)

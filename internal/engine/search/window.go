@@ -97,7 +97,7 @@ func (s *windowScanner) countProbedLists() (count int) {
 	if len(order) > maxSteppedTermCount {
 		maxBound *= longQueryProbedShare
 	}
-	for ; count < len(order)-1 && !order[count].term.IsRequired && order[count].bound < maxBound; count++ {
+	for ; count < len(order)-1 && !order[count].isRequired && order[count].bound < maxBound; count++ {
 		maxBound -= order[count].bound
 	}
 	return count
@@ -121,7 +121,7 @@ func (s *windowScanner) searchWindow(window documentRange, probed, summed []*ter
 	}
 	s.summer.lists, s.summer.leveled = s.summer.lists[:0], s.summer.leveled[:0]
 	for _, list := range summed {
-		if list.Levels != nil && (len(w.order) <= maxLeveledTermCount || list.term.IsRequired ||
+		if list.Levels != nil && (len(w.order) <= maxLeveledTermCount || list.isRequired ||
 			list.term.chunk.factor < 1) {
 			list.Levels.AddBounds(sums, first, new(list.getProbeBounds()))
 			s.summer.leveled = append(s.summer.leveled, list)
