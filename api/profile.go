@@ -1,7 +1,7 @@
 package api
 
 // SearchProfile says where the time of one search went. All times are in milliseconds, and each StartMS counts from
-// the arrival of the request's headers. It holds no query text, and nothing of any document.
+// the arrival of the request's headers. Except in Statistics, it holds no query text and nothing of any document.
 type SearchProfile struct {
 	// RequestID is the RequestIDHeader of the response.
 	RequestID string `json:"request_id"`
@@ -15,6 +15,27 @@ type SearchProfile struct {
 	Rounds []RoundProfile `json:"rounds"`
 	// OmittedCallCount counts the calls after the first 128, which Rounds leaves out.
 	OmittedCallCount int `json:"omitted_calls,omitzero"`
+	// Statistics is set if the organization's table of statistics supplied them. A later page has them if its first page had. Logs omit them.
+	Statistics *TableStatistics `json:"statistics,omitzero"`
+}
+
+// TableStatistics are the estimates with which a search scored.
+type TableStatistics struct {
+	// TableID changes whenever the organization's table is replaced.
+	TableID         string `json:"table_id"`
+	DocumentCount   uint64 `json:"document_count"`
+	TitleTokenCount uint64 `json:"title_token_count"`
+	ChunkCount      uint64 `json:"chunk_count"`
+	ChunkTokenCount uint64 `json:"chunk_token_count"`
+	// Terms has an element for each scored term of the query.
+	Terms []TermStatistics `json:"terms"`
+}
+
+// TermStatistics are the numbers of titles and chunks that have a term.
+type TermStatistics struct {
+	Term       string `json:"term"`
+	TitleCount uint64 `json:"title_count"`
+	ChunkCount uint64 `json:"chunk_count"`
 }
 
 // The values of RoundProfile.Name. An organization with one partition has only RoundSearch.

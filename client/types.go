@@ -71,6 +71,8 @@ type (
 	SearchResponse          = api.SearchResponse
 	Sort                    = api.Sort
 	Synonyms                = api.Synonyms
+	TableStatistics         = api.TableStatistics
+	TermStatistics          = api.TermStatistics
 	TermExplanation         = api.TermExplanation
 	Token                   = api.Token
 	Variant                 = api.Variant

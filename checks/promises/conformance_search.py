@@ -4,7 +4,7 @@ import math
 
 from conformance import PUBLIC_ACL, Session
 from http_client import Json
-from reference_search import Query
+from reference_search import FieldStatistics, Query
 from workload import make_content
 
 
@@ -71,6 +71,14 @@ def expect_ranking(session: Session, hits: list[Json], scores: dict[str, float])
     session.expect_equal("order of all pages", hits, sorted(hits, key=lambda hit: (-hit["score"], hit["id"])))
     session.expect_equal("hits with a wrong score", [hit for hit in hits if not math.isclose(
         hit["score"], scores.get(hit["id"], -1), rel_tol=1e-4)], [])
+
+
+def expect_estimates(session: Session, estimated: FieldStatistics, exact: FieldStatistics) -> None:
+    """A table of statistics must be near the mean length, and near each term's share of the fields."""
+    session.expect_equal("terms of the table", sorted(estimated.frequencies), sorted(exact.frequencies))
+    session.expect_equal("the table has the mean length", math.isclose(estimated.average_length, exact.average_length, rel_tol=0.1), True)
+    session.expect_equal("terms with a wrong share in the table", [term for term, count in exact.frequencies.items() if not math.isclose(
+        estimated.frequencies.get(term, 0) / estimated.field_count, count / exact.field_count, rel_tol=0.2, abs_tol=0.002)], [])
 
 
 def check_cursors(session: Session) -> None:

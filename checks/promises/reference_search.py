@@ -101,11 +101,24 @@ class Query:
         return any(results) and all(is_match for group, is_match in zip(self.groups, results)
                                     if requires_all or (len(group) == 1 and group[0].is_phrase))
 
-    def compute_scores(self, documents: dict[str, Json], scored: dict[str, Json] | None = None) -> dict[str, float]:
-        """Scores the matches in scored (by default documents) with the term statistics of documents."""
-        titles = FieldStatistics(self, [analyze_text(self.generation, item["title"]) for item in documents.values()])
-        chunks = FieldStatistics(
-            self, [chunk for item in documents.values() for chunk in cut_chunks(self.generation, item["body"])])
+    def count_statistics(self, documents: dict[str, Json]) -> "tuple[FieldStatistics, FieldStatistics]":
+        """Returns those of the titles and of the chunks."""
+        titles = [analyze_text(self.generation, item["title"]) for item in documents.values()]
+        chunks = [chunk for item in documents.values() for chunk in cut_chunks(self.generation, item["body"])]
+        return FieldStatistics(self, titles), FieldStatistics(self, chunks)
+
+    def read_table(self, table: Json) -> "tuple[FieldStatistics, FieldStatistics]":
+        """Is count_statistics for the field statistics of a search's profile."""
+        titles, chunks = self.count_statistics({})
+        for field, name, count in ((titles, "title", table["document_count"]), (chunks, "chunk", table["chunk_count"])):
+            field.field_count, field.average_length = count, table[f"{name}_token_count"] / count
+            field.frequencies = {term["term"]: term[f"{name}_count"] for term in table["terms"]}
+        return titles, chunks
+
+    def compute_scores(self, documents: dict[str, Json], scored: dict[str, Json] | None = None,
+                       statistics: "tuple[FieldStatistics, FieldStatistics] | None" = None) -> dict[str, float]:
+        """Scores the matches in scored (by default documents) with statistics (by default those of documents)."""
+        titles, chunks = statistics or self.count_statistics(documents)
         title_boost = 1 if self.generation == "g1" else 2
         # The key makes max return NaN if any chunk has it.
         return {document_id: title_boost * titles.sum_weights(analyze_text(self.generation, content["title"]))

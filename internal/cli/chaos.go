@@ -39,6 +39,7 @@ Faults: ` + strings.Join(chaos.GetKindNames(), ", "),
 	}
 	output.command = command
 	flags := command.Flags()
+	flags.IntVar(&config.TableDocumentCount, "table-documents", 0, "give tables of statistics to the organizations with this many documents in a partition, such as 20")
 	flags.Uint64Var(&campaign.FirstSeed, "seed", 1, "seed of the first run")
 	flags.IntVar(&campaign.RunCount, "runs", 1, "number of runs, with consecutive seeds")
 	flags.IntVar(&campaign.Parallelism, "parallel", 1, "number of concurrent runs")

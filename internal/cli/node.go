@@ -18,7 +18,7 @@ func newNodeCommand() *cobra.Command {
 	var advertise addressFlag
 	var dataDirectory, markDirectory, zone string
 	var logRetentionMiB, snapshotMiBPerSecond int
-	var resultCacheMiB uint32
+	var resultCacheMiB, tableDocumentCount uint32
 	var auditInterval time.Duration
 	var backupRootURLs []string
 	command := &cobra.Command{
@@ -73,6 +73,7 @@ func newNodeCommand() *cobra.Command {
 					SnapshotBytesPerSecond: int64(snapshotMiBPerSecond) << 20,
 					LogRetentionBytes:      int64(logRetentionMiB) << 20,
 					ResultCacheBytes:       uint64(resultCacheMiB) << 20,
+					MinTableDocumentCount:  int64(tableDocumentCount),
 				})
 			})
 		},
@@ -83,6 +84,8 @@ func newNodeCommand() *cobra.Command {
 	command.Flags().Var(&advertise, "advertise", "address that peers dial (default --listen)")
 	command.Flags().IntVar(&logRetentionMiB, "log-retention-mib", 0, "size of the write-ahead log above which it is truncated (default 512)")
 	command.Flags().Uint32Var(&resultCacheMiB, "result-cache-mib", query.DefaultCacheBytes>>20, "size of the cache of search responses; 0 disables it")
+	command.Flags().Uint32Var(&tableDocumentCount, "table-documents", 0, "for tests: the number of documents from which an organization gets a table of statistics")
+	command.Flags().Lookup("table-documents").Hidden = true
 	command.Flags().StringVar(&zone, "zone", "", "`NAME` of the node's failure domain; the replicas of a partition go to different ones")
 	command.Flags().IntVar(&snapshotMiBPerSecond, "snapshot-mib-per-second", 0, "limit on the snapshots that the node sends to new replicas (default 128)")
 	command.Flags().DurationVar(&auditInterval, "audit-interval", replica.DefaultAuditInterval, "time between two comparisons of the replicas of each partition that the node leads")

@@ -48,6 +48,8 @@ type Config struct {
 	LogRetentionBytes int64
 	// ResultCacheBytes bounds the cache of search responses. 0 disables it.
 	ResultCacheBytes uint64
+	// MinTableDocumentCount is that of replica.Config.
+	MinTableDocumentCount int64
 	// SnapshotBytesPerSecond limits what the node sends to new replicas. 0 means changelog's default.
 	SnapshotBytesPerSecond int64
 	// AuditInterval separates the periodic audits of a partition. 0 means replica.DefaultAuditInterval.

@@ -1,9 +1,12 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +38,7 @@ func authorizeProfile(x *exchange) error {
 // runTracedSearch is RunSearch for the request of x, which it logs if that is slow. The profile is nil unless x asks for it.
 func runTracedSearch(ctx context.Context, s *server, x *exchange, query *pb.SearchRequest) (*pb.SearchResponse, *api.SearchProfile, error) {
 	request := &searcher.ClientRequest{IsRepeated: x.request.Header.Get(api.RepeatedHeader) == "true"}
+	query.ListsTerms = x.returnsProfile
 	reply, err := s.searcher.RunSearch(searcher.WithClientRequest(ctx, request), query)
 	isLogged := s.slowSearches.admitLine(time.Since(x.startTime))
 	if !isLogged && !x.returnsProfile {
@@ -49,9 +53,27 @@ func runTracedSearch(ctx context.Context, s *server, x *exchange, query *pb.Sear
 		s.slowSearches.writeLine(query.Org, *profile, err)
 	}
 	if !x.returnsProfile {
-		profile = nil
+		return reply, nil, err
 	}
+	profile.Statistics = formatTableStatistics(cmp.Or(query.Statistics, reply.GetStatistics()))
 	return reply, profile, err
+}
+
+// formatTableStatistics returns nil unless statistics are from a table, and list their terms.
+func formatTableStatistics(statistics *pb.Statistics) *api.TableStatistics {
+	if statistics.GetTableId() == 0 || len(statistics.Terms) != len(statistics.ChunkFrequencies) {
+		return nil
+	}
+	formatted := &api.TableStatistics{
+		TableID: strconv.FormatUint(statistics.TableId, 16), DocumentCount: statistics.DocumentCount, TitleTokenCount: statistics.TitleTokenCount,
+		ChunkCount: statistics.ChunkCount, ChunkTokenCount: statistics.ChunkTokenCount,
+	}
+	for i, term := range statistics.Terms {
+		formatted.Terms = append(formatted.Terms, api.TermStatistics{
+			Term: strings.ToValidUTF8(string(term), "\uFFFD"), TitleCount: statistics.TitleFrequencies[i], ChunkCount: statistics.ChunkFrequencies[i],
+		})
+	}
+	return formatted
 }
 
 // slowSearchLog logs the profiles of slow searches, at a bounded rate.

@@ -64,7 +64,7 @@ func GetScopeRange(org string) Range {
 // GetOperationKey returns the key of the register that operation writes.
 func GetOperationKey(operation *pb.Operation) Key {
 	switch {
-	case operation.Principal != "":
+	case operation.Principal != "", operation.Kind == pb.OperationKind_OPERATION_KIND_SET_STATISTICS_TABLE:
 		return GetHomeKey(operation.Org)
 	case operation.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG:
 		// A split takes the end of a range, so a partition that holds this key holds all of the range.

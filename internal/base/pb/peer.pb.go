@@ -21,6 +21,95 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type WriteStatisticsTableRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId   uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	Operation     *Operation             `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteStatisticsTableRequest) Reset() {
+	*x = WriteStatisticsTableRequest{}
+	mi := &file_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteStatisticsTableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteStatisticsTableRequest) ProtoMessage() {}
+
+func (x *WriteStatisticsTableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteStatisticsTableRequest.ProtoReflect.Descriptor instead.
+func (*WriteStatisticsTableRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *WriteStatisticsTableRequest) GetPartitionId() uint32 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *WriteStatisticsTableRequest) GetOperation() *Operation {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
+// The operation may have had no effect, as when another table has come first.
+type WriteStatisticsTableResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteStatisticsTableResponse) Reset() {
+	*x = WriteStatisticsTableResponse{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteStatisticsTableResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteStatisticsTableResponse) ProtoMessage() {}
+
+func (x *WriteStatisticsTableResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteStatisticsTableResponse.ProtoReflect.Descriptor instead.
+func (*WriteStatisticsTableResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
 type AuditReplicaRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId    uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -32,7 +121,7 @@ type AuditReplicaRequest struct {
 
 func (x *AuditReplicaRequest) Reset() {
 	*x = AuditReplicaRequest{}
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +133,7 @@ func (x *AuditReplicaRequest) String() string {
 func (*AuditReplicaRequest) ProtoMessage() {}
 
 func (x *AuditReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +146,7 @@ func (x *AuditReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReplicaRequest.ProtoReflect.Descriptor instead.
 func (*AuditReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{0}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AuditReplicaRequest) GetPartitionId() uint32 {
@@ -92,7 +181,7 @@ type AuditReplicaResponse struct {
 
 func (x *AuditReplicaResponse) Reset() {
 	*x = AuditReplicaResponse{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -104,7 +193,7 @@ func (x *AuditReplicaResponse) String() string {
 func (*AuditReplicaResponse) ProtoMessage() {}
 
 func (x *AuditReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -117,7 +206,7 @@ func (x *AuditReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReplicaResponse.ProtoReflect.Descriptor instead.
 func (*AuditReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AuditReplicaResponse) GetRegisterDigest() uint64 {
@@ -142,7 +231,7 @@ type PrepareErasureRequest struct {
 
 func (x *PrepareErasureRequest) Reset() {
 	*x = PrepareErasureRequest{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +243,7 @@ func (x *PrepareErasureRequest) String() string {
 func (*PrepareErasureRequest) ProtoMessage() {}
 
 func (x *PrepareErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +256,7 @@ func (x *PrepareErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareErasureRequest.ProtoReflect.Descriptor instead.
 func (*PrepareErasureRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 type PrepareErasureResponse struct {
@@ -178,7 +267,7 @@ type PrepareErasureResponse struct {
 
 func (x *PrepareErasureResponse) Reset() {
 	*x = PrepareErasureResponse{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +279,7 @@ func (x *PrepareErasureResponse) String() string {
 func (*PrepareErasureResponse) ProtoMessage() {}
 
 func (x *PrepareErasureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +292,7 @@ func (x *PrepareErasureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareErasureResponse.ProtoReflect.Descriptor instead.
 func (*PrepareErasureResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 type ReadStoredTextRequest struct {
@@ -216,7 +305,7 @@ type ReadStoredTextRequest struct {
 
 func (x *ReadStoredTextRequest) Reset() {
 	*x = ReadStoredTextRequest{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +317,7 @@ func (x *ReadStoredTextRequest) String() string {
 func (*ReadStoredTextRequest) ProtoMessage() {}
 
 func (x *ReadStoredTextRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +330,7 @@ func (x *ReadStoredTextRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStoredTextRequest.ProtoReflect.Descriptor instead.
 func (*ReadStoredTextRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadStoredTextRequest) GetKey() []byte {
@@ -261,7 +350,7 @@ type ReadStoredTextResponse struct {
 
 func (x *ReadStoredTextResponse) Reset() {
 	*x = ReadStoredTextResponse{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +362,7 @@ func (x *ReadStoredTextResponse) String() string {
 func (*ReadStoredTextResponse) ProtoMessage() {}
 
 func (x *ReadStoredTextResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +375,7 @@ func (x *ReadStoredTextResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStoredTextResponse.ProtoReflect.Descriptor instead.
 func (*ReadStoredTextResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadStoredTextResponse) GetRecord() []byte {
@@ -306,7 +395,7 @@ type TextKeyList struct {
 
 func (x *TextKeyList) Reset() {
 	*x = TextKeyList{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +407,7 @@ func (x *TextKeyList) String() string {
 func (*TextKeyList) ProtoMessage() {}
 
 func (x *TextKeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +420,7 @@ func (x *TextKeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextKeyList.ProtoReflect.Descriptor instead.
 func (*TextKeyList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TextKeyList) GetKeys() [][]byte {
@@ -352,7 +441,7 @@ type StoredText struct {
 
 func (x *StoredText) Reset() {
 	*x = StoredText{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +453,7 @@ func (x *StoredText) String() string {
 func (*StoredText) ProtoMessage() {}
 
 func (x *StoredText) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +466,7 @@ func (x *StoredText) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredText.ProtoReflect.Descriptor instead.
 func (*StoredText) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredText) GetKey() []byte {
@@ -403,7 +492,7 @@ type RepairTextsRequest struct {
 
 func (x *RepairTextsRequest) Reset() {
 	*x = RepairTextsRequest{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +504,7 @@ func (x *RepairTextsRequest) String() string {
 func (*RepairTextsRequest) ProtoMessage() {}
 
 func (x *RepairTextsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +517,7 @@ func (x *RepairTextsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairTextsRequest.ProtoReflect.Descriptor instead.
 func (*RepairTextsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RepairTextsRequest) GetTexts() []*StoredText {
@@ -446,7 +535,7 @@ type RepairTextsResponse struct {
 
 func (x *RepairTextsResponse) Reset() {
 	*x = RepairTextsResponse{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +547,7 @@ func (x *RepairTextsResponse) String() string {
 func (*RepairTextsResponse) ProtoMessage() {}
 
 func (x *RepairTextsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +560,7 @@ func (x *RepairTextsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairTextsResponse.ProtoReflect.Descriptor instead.
 func (*RepairTextsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 type ErasureList struct {
@@ -483,7 +572,7 @@ type ErasureList struct {
 
 func (x *ErasureList) Reset() {
 	*x = ErasureList{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +584,7 @@ func (x *ErasureList) String() string {
 func (*ErasureList) ProtoMessage() {}
 
 func (x *ErasureList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +597,7 @@ func (x *ErasureList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureList.ProtoReflect.Descriptor instead.
 func (*ErasureList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ErasureList) GetErasures() []*Erasure {
@@ -535,7 +624,7 @@ type IndexingLagReport struct {
 
 func (x *IndexingLagReport) Reset() {
 	*x = IndexingLagReport{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +636,7 @@ func (x *IndexingLagReport) String() string {
 func (*IndexingLagReport) ProtoMessage() {}
 
 func (x *IndexingLagReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +649,7 @@ func (x *IndexingLagReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexingLagReport.ProtoReflect.Descriptor instead.
 func (*IndexingLagReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexingLagReport) GetPartitionId() uint32 {
@@ -613,7 +702,7 @@ type IndexingLagReceipt struct {
 
 func (x *IndexingLagReceipt) Reset() {
 	*x = IndexingLagReceipt{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +714,7 @@ func (x *IndexingLagReceipt) String() string {
 func (*IndexingLagReceipt) ProtoMessage() {}
 
 func (x *IndexingLagReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +727,7 @@ func (x *IndexingLagReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexingLagReceipt.ProtoReflect.Descriptor instead.
 func (*IndexingLagReceipt) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 var File_peer_proto protoreflect.FileDescriptor
@@ -646,7 +735,11 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\fgenswitch.v1\x1a\frecord.proto\x1a\vstore.proto\"\x7f\n" +
+	"peer.proto\x12\fgenswitch.v1\x1a\frecord.proto\x1a\vstore.proto\"w\n" +
+	"\x1bWriteStatisticsTableRequest\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x125\n" +
+	"\toperation\x18\x02 \x01(\v2\x17.genswitch.v1.OperationR\toperation\"\x1e\n" +
+	"\x1cWriteStatisticsTableResponse\"\x7f\n" +
 	"\x13AuditReplicaRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0fverification_id\x18\x02 \x01(\x06R\x0everificationId\x12\x1c\n" +
@@ -682,7 +775,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x13OrgNanosecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x14\n" +
-	"\x12IndexingLagReceipt2\xd5\x04\n" +
+	"\x12IndexingLagReceipt2\xc4\x05\n" +
 	"\tPeerStore\x12[\n" +
 	"\x0eReadStoredText\x12#.genswitch.v1.ReadStoredTextRequest\x1a$.genswitch.v1.ReadStoredTextResponse\x12H\n" +
 	"\x13ListUnreadableTexts\x12\x16.genswitch.v1.KeyRange\x1a\x19.genswitch.v1.TextKeyList\x12R\n" +
@@ -690,7 +783,8 @@ const file_peer_proto_rawDesc = "" +
 	"\fListErasures\x12\x16.genswitch.v1.KeyRange\x1a\x19.genswitch.v1.ErasureList\x12V\n" +
 	"\x11ReportIndexingLag\x12\x1f.genswitch.v1.IndexingLagReport\x1a .genswitch.v1.IndexingLagReceipt\x12[\n" +
 	"\x0ePrepareErasure\x12#.genswitch.v1.PrepareErasureRequest\x1a$.genswitch.v1.PrepareErasureResponse\x12U\n" +
-	"\fAuditReplica\x12!.genswitch.v1.AuditReplicaRequest\x1a\".genswitch.v1.AuditReplicaResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\fAuditReplica\x12!.genswitch.v1.AuditReplicaRequest\x1a\".genswitch.v1.AuditReplicaResponse\x12m\n" +
+	"\x14WriteStatisticsTable\x12).genswitch.v1.WriteStatisticsTableRequest\x1a*.genswitch.v1.WriteStatisticsTableResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -704,48 +798,54 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_peer_proto_goTypes = []any{
-	(*AuditReplicaRequest)(nil),    // 0: genswitch.v1.AuditReplicaRequest
-	(*AuditReplicaResponse)(nil),   // 1: genswitch.v1.AuditReplicaResponse
-	(*PrepareErasureRequest)(nil),  // 2: genswitch.v1.PrepareErasureRequest
-	(*PrepareErasureResponse)(nil), // 3: genswitch.v1.PrepareErasureResponse
-	(*ReadStoredTextRequest)(nil),  // 4: genswitch.v1.ReadStoredTextRequest
-	(*ReadStoredTextResponse)(nil), // 5: genswitch.v1.ReadStoredTextResponse
-	(*TextKeyList)(nil),            // 6: genswitch.v1.TextKeyList
-	(*StoredText)(nil),             // 7: genswitch.v1.StoredText
-	(*RepairTextsRequest)(nil),     // 8: genswitch.v1.RepairTextsRequest
-	(*RepairTextsResponse)(nil),    // 9: genswitch.v1.RepairTextsResponse
-	(*ErasureList)(nil),            // 10: genswitch.v1.ErasureList
-	(*IndexingLagReport)(nil),      // 11: genswitch.v1.IndexingLagReport
-	(*IndexingLagReceipt)(nil),     // 12: genswitch.v1.IndexingLagReceipt
-	nil,                            // 13: genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
-	(*Erasure)(nil),                // 14: genswitch.v1.Erasure
-	(*KeyRange)(nil),               // 15: genswitch.v1.KeyRange
+	(*WriteStatisticsTableRequest)(nil),  // 0: genswitch.v1.WriteStatisticsTableRequest
+	(*WriteStatisticsTableResponse)(nil), // 1: genswitch.v1.WriteStatisticsTableResponse
+	(*AuditReplicaRequest)(nil),          // 2: genswitch.v1.AuditReplicaRequest
+	(*AuditReplicaResponse)(nil),         // 3: genswitch.v1.AuditReplicaResponse
+	(*PrepareErasureRequest)(nil),        // 4: genswitch.v1.PrepareErasureRequest
+	(*PrepareErasureResponse)(nil),       // 5: genswitch.v1.PrepareErasureResponse
+	(*ReadStoredTextRequest)(nil),        // 6: genswitch.v1.ReadStoredTextRequest
+	(*ReadStoredTextResponse)(nil),       // 7: genswitch.v1.ReadStoredTextResponse
+	(*TextKeyList)(nil),                  // 8: genswitch.v1.TextKeyList
+	(*StoredText)(nil),                   // 9: genswitch.v1.StoredText
+	(*RepairTextsRequest)(nil),           // 10: genswitch.v1.RepairTextsRequest
+	(*RepairTextsResponse)(nil),          // 11: genswitch.v1.RepairTextsResponse
+	(*ErasureList)(nil),                  // 12: genswitch.v1.ErasureList
+	(*IndexingLagReport)(nil),            // 13: genswitch.v1.IndexingLagReport
+	(*IndexingLagReceipt)(nil),           // 14: genswitch.v1.IndexingLagReceipt
+	nil,                                  // 15: genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
+	(*Operation)(nil),                    // 16: genswitch.v1.Operation
+	(*Erasure)(nil),                      // 17: genswitch.v1.Erasure
+	(*KeyRange)(nil),                     // 18: genswitch.v1.KeyRange
 }
 var file_peer_proto_depIdxs = []int32{
-	7,  // 0: genswitch.v1.RepairTextsRequest.texts:type_name -> genswitch.v1.StoredText
-	14, // 1: genswitch.v1.ErasureList.erasures:type_name -> genswitch.v1.Erasure
-	13, // 2: genswitch.v1.IndexingLagReport.org_nanoseconds:type_name -> genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
-	4,  // 3: genswitch.v1.PeerStore.ReadStoredText:input_type -> genswitch.v1.ReadStoredTextRequest
-	15, // 4: genswitch.v1.PeerStore.ListUnreadableTexts:input_type -> genswitch.v1.KeyRange
-	8,  // 5: genswitch.v1.PeerStore.RepairTexts:input_type -> genswitch.v1.RepairTextsRequest
-	15, // 6: genswitch.v1.PeerStore.ListErasures:input_type -> genswitch.v1.KeyRange
-	11, // 7: genswitch.v1.PeerStore.ReportIndexingLag:input_type -> genswitch.v1.IndexingLagReport
-	2,  // 8: genswitch.v1.PeerStore.PrepareErasure:input_type -> genswitch.v1.PrepareErasureRequest
-	0,  // 9: genswitch.v1.PeerStore.AuditReplica:input_type -> genswitch.v1.AuditReplicaRequest
-	5,  // 10: genswitch.v1.PeerStore.ReadStoredText:output_type -> genswitch.v1.ReadStoredTextResponse
-	6,  // 11: genswitch.v1.PeerStore.ListUnreadableTexts:output_type -> genswitch.v1.TextKeyList
-	9,  // 12: genswitch.v1.PeerStore.RepairTexts:output_type -> genswitch.v1.RepairTextsResponse
-	10, // 13: genswitch.v1.PeerStore.ListErasures:output_type -> genswitch.v1.ErasureList
-	12, // 14: genswitch.v1.PeerStore.ReportIndexingLag:output_type -> genswitch.v1.IndexingLagReceipt
-	3,  // 15: genswitch.v1.PeerStore.PrepareErasure:output_type -> genswitch.v1.PrepareErasureResponse
-	1,  // 16: genswitch.v1.PeerStore.AuditReplica:output_type -> genswitch.v1.AuditReplicaResponse
-	10, // [10:17] is the sub-list for method output_type
-	3,  // [3:10] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	16, // 0: genswitch.v1.WriteStatisticsTableRequest.operation:type_name -> genswitch.v1.Operation
+	9,  // 1: genswitch.v1.RepairTextsRequest.texts:type_name -> genswitch.v1.StoredText
+	17, // 2: genswitch.v1.ErasureList.erasures:type_name -> genswitch.v1.Erasure
+	15, // 3: genswitch.v1.IndexingLagReport.org_nanoseconds:type_name -> genswitch.v1.IndexingLagReport.OrgNanosecondsEntry
+	6,  // 4: genswitch.v1.PeerStore.ReadStoredText:input_type -> genswitch.v1.ReadStoredTextRequest
+	18, // 5: genswitch.v1.PeerStore.ListUnreadableTexts:input_type -> genswitch.v1.KeyRange
+	10, // 6: genswitch.v1.PeerStore.RepairTexts:input_type -> genswitch.v1.RepairTextsRequest
+	18, // 7: genswitch.v1.PeerStore.ListErasures:input_type -> genswitch.v1.KeyRange
+	13, // 8: genswitch.v1.PeerStore.ReportIndexingLag:input_type -> genswitch.v1.IndexingLagReport
+	4,  // 9: genswitch.v1.PeerStore.PrepareErasure:input_type -> genswitch.v1.PrepareErasureRequest
+	2,  // 10: genswitch.v1.PeerStore.AuditReplica:input_type -> genswitch.v1.AuditReplicaRequest
+	0,  // 11: genswitch.v1.PeerStore.WriteStatisticsTable:input_type -> genswitch.v1.WriteStatisticsTableRequest
+	7,  // 12: genswitch.v1.PeerStore.ReadStoredText:output_type -> genswitch.v1.ReadStoredTextResponse
+	8,  // 13: genswitch.v1.PeerStore.ListUnreadableTexts:output_type -> genswitch.v1.TextKeyList
+	11, // 14: genswitch.v1.PeerStore.RepairTexts:output_type -> genswitch.v1.RepairTextsResponse
+	12, // 15: genswitch.v1.PeerStore.ListErasures:output_type -> genswitch.v1.ErasureList
+	14, // 16: genswitch.v1.PeerStore.ReportIndexingLag:output_type -> genswitch.v1.IndexingLagReceipt
+	5,  // 17: genswitch.v1.PeerStore.PrepareErasure:output_type -> genswitch.v1.PrepareErasureResponse
+	3,  // 18: genswitch.v1.PeerStore.AuditReplica:output_type -> genswitch.v1.AuditReplicaResponse
+	1,  // 19: genswitch.v1.PeerStore.WriteStatisticsTable:output_type -> genswitch.v1.WriteStatisticsTableResponse
+	12, // [12:20] is the sub-list for method output_type
+	4,  // [4:12] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -761,7 +861,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,13 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	PeerStore_ReadStoredText_FullMethodName      = "/genswitch.v1.PeerStore/ReadStoredText"
-	PeerStore_ListUnreadableTexts_FullMethodName = "/genswitch.v1.PeerStore/ListUnreadableTexts"
-	PeerStore_RepairTexts_FullMethodName         = "/genswitch.v1.PeerStore/RepairTexts"
-	PeerStore_ListErasures_FullMethodName        = "/genswitch.v1.PeerStore/ListErasures"
-	PeerStore_ReportIndexingLag_FullMethodName   = "/genswitch.v1.PeerStore/ReportIndexingLag"
-	PeerStore_PrepareErasure_FullMethodName      = "/genswitch.v1.PeerStore/PrepareErasure"
-	PeerStore_AuditReplica_FullMethodName        = "/genswitch.v1.PeerStore/AuditReplica"
+	PeerStore_ReadStoredText_FullMethodName       = "/genswitch.v1.PeerStore/ReadStoredText"
+	PeerStore_ListUnreadableTexts_FullMethodName  = "/genswitch.v1.PeerStore/ListUnreadableTexts"
+	PeerStore_RepairTexts_FullMethodName          = "/genswitch.v1.PeerStore/RepairTexts"
+	PeerStore_ListErasures_FullMethodName         = "/genswitch.v1.PeerStore/ListErasures"
+	PeerStore_ReportIndexingLag_FullMethodName    = "/genswitch.v1.PeerStore/ReportIndexingLag"
+	PeerStore_PrepareErasure_FullMethodName       = "/genswitch.v1.PeerStore/PrepareErasure"
+	PeerStore_AuditReplica_FullMethodName         = "/genswitch.v1.PeerStore/AuditReplica"
+	PeerStore_WriteStatisticsTable_FullMethodName = "/genswitch.v1.PeerStore/WriteStatisticsTable"
 )
 
 // PeerStoreClient is the client API for PeerStore service.
@@ -46,6 +47,8 @@ type PeerStoreClient interface {
 	PrepareErasure(ctx context.Context, in *PrepareErasureRequest, opts ...grpc.CallOption) (*PrepareErasureResponse, error)
 	// Compares a replica's store, catalog and ready generations at a verification record, with a small share of a core.
 	AuditReplica(ctx context.Context, in *AuditReplicaRequest, opts ...grpc.CallOption) (*AuditReplicaResponse, error)
+	// Appends an operation SET_STATISTICS_TABLE to the log of the organization's home partition, which the node must lead.
+	WriteStatisticsTable(ctx context.Context, in *WriteStatisticsTableRequest, opts ...grpc.CallOption) (*WriteStatisticsTableResponse, error)
 }
 
 type peerStoreClient struct {
@@ -126,6 +129,16 @@ func (c *peerStoreClient) AuditReplica(ctx context.Context, in *AuditReplicaRequ
 	return out, nil
 }
 
+func (c *peerStoreClient) WriteStatisticsTable(ctx context.Context, in *WriteStatisticsTableRequest, opts ...grpc.CallOption) (*WriteStatisticsTableResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteStatisticsTableResponse)
+	err := c.cc.Invoke(ctx, PeerStore_WriteStatisticsTable_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerStoreServer is the server API for PeerStore service.
 // All implementations must embed UnimplementedPeerStoreServer
 // for forward compatibility.
@@ -144,6 +157,8 @@ type PeerStoreServer interface {
 	PrepareErasure(context.Context, *PrepareErasureRequest) (*PrepareErasureResponse, error)
 	// Compares a replica's store, catalog and ready generations at a verification record, with a small share of a core.
 	AuditReplica(context.Context, *AuditReplicaRequest) (*AuditReplicaResponse, error)
+	// Appends an operation SET_STATISTICS_TABLE to the log of the organization's home partition, which the node must lead.
+	WriteStatisticsTable(context.Context, *WriteStatisticsTableRequest) (*WriteStatisticsTableResponse, error)
 	mustEmbedUnimplementedPeerStoreServer()
 }
 
@@ -174,6 +189,9 @@ func (UnimplementedPeerStoreServer) PrepareErasure(context.Context, *PrepareEras
 }
 func (UnimplementedPeerStoreServer) AuditReplica(context.Context, *AuditReplicaRequest) (*AuditReplicaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AuditReplica not implemented")
+}
+func (UnimplementedPeerStoreServer) WriteStatisticsTable(context.Context, *WriteStatisticsTableRequest) (*WriteStatisticsTableResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method WriteStatisticsTable not implemented")
 }
 func (UnimplementedPeerStoreServer) mustEmbedUnimplementedPeerStoreServer() {}
 func (UnimplementedPeerStoreServer) testEmbeddedByValue()                   {}
@@ -322,6 +340,24 @@ func _PeerStore_AuditReplica_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _PeerStore_WriteStatisticsTable_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WriteStatisticsTableRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerStoreServer).WriteStatisticsTable(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PeerStore_WriteStatisticsTable_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerStoreServer).WriteStatisticsTable(ctx, req.(*WriteStatisticsTableRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // PeerStore_ServiceDesc is the grpc.ServiceDesc for PeerStore service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -356,6 +392,10 @@ var PeerStore_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AuditReplica",
 			Handler:    _PeerStore_AuditReplica_Handler,
+		},
+		{
+			MethodName: "WriteStatisticsTable",
+			Handler:    _PeerStore_WriteStatisticsTable_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

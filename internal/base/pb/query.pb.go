@@ -32,7 +32,11 @@ type Statistics struct {
 	TitleFrequencies []uint64 `protobuf:"varint,5,rep,packed,name=title_frequencies,json=titleFrequencies,proto3" json:"title_frequencies,omitempty"`
 	ChunkFrequencies []uint64 `protobuf:"varint,6,rep,packed,name=chunk_frequencies,json=chunkFrequencies,proto3" json:"chunk_frequencies,omitempty"`
 	// That of the query whose terms were counted. Unset if it is empty.
-	Expansion     *Expansion `protobuf:"bytes,120,opt,name=expansion,proto3" json:"expansion,omitempty"`
+	Expansion *Expansion `protobuf:"bytes,120,opt,name=expansion,proto3" json:"expansion,omitempty"`
+	// The ID of the StatisticsTable that these are from, and so cover the whole organization, or 0 if they were counted.
+	TableId uint64 `protobuf:"fixed64,7,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// With a table_id and lists_terms, the scoring terms.
+	Terms         [][]byte `protobuf:"bytes,8,rep,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +116,20 @@ func (x *Statistics) GetChunkFrequencies() []uint64 {
 func (x *Statistics) GetExpansion() *Expansion {
 	if x != nil {
 		return x.Expansion
+	}
+	return nil
+}
+
+func (x *Statistics) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *Statistics) GetTerms() [][]byte {
+	if x != nil {
+		return x.Terms
 	}
 	return nil
 }
@@ -293,7 +311,9 @@ type SearchRequest struct {
 	// If not 0, an answer that counts groups has a group_sample of about this many hashes at most.
 	MaxSampledGroups uint32 `protobuf:"varint,117,opt,name=max_sampled_groups,json=maxSampledGroups,proto3" json:"max_sampled_groups,omitempty"`
 	// The cluster version by whose rules every replica parses, scores and sorts: that of the router's map at the first page. 0 means 1.
-	QueryVersion  uint32 `protobuf:"varint,124,opt,name=query_version,json=queryVersion,proto3" json:"query_version,omitempty"`
+	QueryVersion uint32 `protobuf:"varint,124,opt,name=query_version,json=queryVersion,proto3" json:"query_version,omitempty"`
+	// Asks for Statistics.terms.
+	ListsTerms    bool `protobuf:"varint,24,opt,name=lists_terms,json=listsTerms,proto3" json:"lists_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +563,13 @@ func (x *SearchRequest) GetQueryVersion() uint32 {
 		return x.QueryVersion
 	}
 	return 0
+}
+
+func (x *SearchRequest) GetListsTerms() bool {
+	if x != nil {
+		return x.ListsTerms
+	}
+	return false
 }
 
 // An immutable stored text, and the byte range of its body in which a match starts.
@@ -1838,7 +1865,7 @@ var File_query_proto protoreflect.FileDescriptor
 const file_query_proto_rawDesc = "" +
 	"\n" +
 	"\vquery.proto\x12\fgenswitch.v1\x1a\n" +
-	"data.proto\x1a\x0fexpansion.proto\x1a\rlisting.proto\x1a\frecord.proto\x1a\rtimings.proto\"\xbd\x02\n" +
+	"data.proto\x1a\x0fexpansion.proto\x1a\rlisting.proto\x1a\frecord.proto\x1a\rtimings.proto\"\xee\x02\n" +
 	"\n" +
 	"Statistics\x12%\n" +
 	"\x0edocument_count\x18\x01 \x01(\x04R\rdocumentCount\x12*\n" +
@@ -1848,7 +1875,9 @@ const file_query_proto_rawDesc = "" +
 	"\x11chunk_token_count\x18\x04 \x01(\x04R\x0fchunkTokenCount\x12+\n" +
 	"\x11title_frequencies\x18\x05 \x03(\x04R\x10titleFrequencies\x12+\n" +
 	"\x11chunk_frequencies\x18\x06 \x03(\x04R\x10chunkFrequencies\x125\n" +
-	"\texpansion\x18x \x01(\v2\x17.genswitch.v1.ExpansionR\texpansion\"f\n" +
+	"\texpansion\x18x \x01(\v2\x17.genswitch.v1.ExpansionR\texpansion\x12\x19\n" +
+	"\btable_id\x18\a \x01(\x06R\atableId\x12\x14\n" +
+	"\x05terms\x18\b \x03(\fR\x05terms\"f\n" +
 	"\vSearchAfter\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\x01R\x05score\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x19\n" +
@@ -1858,7 +1887,7 @@ const file_query_proto_rawDesc = "" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x1e\n" +
 	"\n" +
 	"descending\x18\x02 \x01(\bR\n" +
-	"descending\"\xda\b\n" +
+	"descending\"\xfb\b\n" +
 	"\rSearchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
@@ -1898,7 +1927,9 @@ const file_query_proto_rawDesc = "" +
 	"\bgroup_by\x18s \x01(\tR\agroupBy\x12;\n" +
 	"\frange_facets\x18t \x03(\v2\x18.genswitch.v1.RangeFacetR\vrangeFacets\x12,\n" +
 	"\x12max_sampled_groups\x18u \x01(\rR\x10maxSampledGroups\x12#\n" +
-	"\rquery_version\x18| \x01(\rR\fqueryVersion\"\xc3\x01\n" +
+	"\rquery_version\x18| \x01(\rR\fqueryVersion\x12\x1f\n" +
+	"\vlists_terms\x18\x18 \x01(\bR\n" +
+	"listsTerms\"\xc3\x01\n" +
 	"\rTextReference\x12#\n" +
 	"\rdocument_hash\x18\x01 \x01(\x06R\fdocumentHash\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +

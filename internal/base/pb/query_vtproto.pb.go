@@ -31,6 +31,7 @@ func (m *Statistics) CloneVT() *Statistics {
 	r.ChunkCount = m.ChunkCount
 	r.ChunkTokenCount = m.ChunkTokenCount
 	r.Expansion = m.Expansion.CloneVT()
+	r.TableId = m.TableId
 	if rhs := m.TitleFrequencies; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -40,6 +41,15 @@ func (m *Statistics) CloneVT() *Statistics {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ChunkFrequencies = tmpContainer
+	}
+	if rhs := m.Terms; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Terms = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -129,6 +139,7 @@ func (m *SearchRequest) CloneVT() *SearchRequest {
 	r.GroupBy = m.GroupBy
 	r.MaxSampledGroups = m.MaxSampledGroups
 	r.QueryVersion = m.QueryVersion
+	r.ListsTerms = m.ListsTerms
 	if rhs := m.AttributeScope; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -654,6 +665,18 @@ func (this *Statistics) EqualVT(that *Statistics) bool {
 			return false
 		}
 	}
+	if this.TableId != that.TableId {
+		return false
+	}
+	if len(this.Terms) != len(that.Terms) {
+		return false
+	}
+	for i, vx := range this.Terms {
+		vy := that.Terms[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	if !this.Expansion.EqualVT(that.Expansion) {
 		return false
 	}
@@ -805,6 +828,9 @@ func (this *SearchRequest) EqualVT(that *SearchRequest) bool {
 		return false
 	}
 	if this.FilterTime != that.FilterTime {
+		return false
+	}
+	if this.ListsTerms != that.ListsTerms {
 		return false
 	}
 	if this.IsPlain != that.IsPlain {
@@ -1613,6 +1639,21 @@ func (m *Statistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if len(m.Terms) > 0 {
+		for iNdEx := len(m.Terms) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Terms[iNdEx])
+			copy(dAtA[i:], m.Terms[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Terms[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
+	if m.TableId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TableId))
+		i--
+		dAtA[i] = 0x39
+	}
 	if len(m.ChunkFrequencies) > 0 {
 		end := i
 		i = protohelpers.EncodePackedVarints(dAtA, i, m.ChunkFrequencies)
@@ -1881,6 +1922,18 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.ListsTerms {
+		i--
+		if m.ListsTerms {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.FilterTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FilterTime))
@@ -3353,6 +3406,15 @@ func (m *Statistics) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.TableId != 0 {
+		n += 9
+	}
+	if len(m.Terms) > 0 {
+		for _, b := range m.Terms {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Expansion != nil {
 		l = m.Expansion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3487,6 +3549,9 @@ func (m *SearchRequest) SizeVT() (n int) {
 	}
 	if m.FilterTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FilterTime))
+	}
+	if m.ListsTerms {
+		n += 3
 	}
 	if m.IsPlain {
 		n += 3
@@ -4287,6 +4352,48 @@ func (m *Statistics) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChunkFrequencies", wireType)
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableId", wireType)
+			}
+			m.TableId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TableId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Terms", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Terms = append(m.Terms, make([]byte, postIndex-iNdEx))
+			copy(m.Terms[len(m.Terms)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Expansion", wireType)
@@ -5249,6 +5356,26 @@ func (m *SearchRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsTerms", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsTerms = bool(v != 0)
 		case 95:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsPlain", wireType)

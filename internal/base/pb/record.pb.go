@@ -47,6 +47,8 @@ const (
 	OperationKind_OPERATION_KIND_INSTALL OperationKind = 15
 	// SET_ATTRIBUTES for keyspace.SynonymsID. content.attributes is in the encoding of package synonym.
 	OperationKind_OPERATION_KIND_SET_SYNONYMS OperationKind = 16
+	// From cluster version 3. It replaces one of the organization's tables, if version is that table's ID, or 0 for none.
+	OperationKind_OPERATION_KIND_SET_STATISTICS_TABLE OperationKind = 17
 )
 
 // Enum value maps for OperationKind.
@@ -69,6 +71,7 @@ var (
 		14: "OPERATION_KIND_AWAIT_TEXT",
 		15: "OPERATION_KIND_INSTALL",
 		16: "OPERATION_KIND_SET_SYNONYMS",
+		17: "OPERATION_KIND_SET_STATISTICS_TABLE",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":          0,
@@ -88,6 +91,7 @@ var (
 		"OPERATION_KIND_AWAIT_TEXT":           14,
 		"OPERATION_KIND_INSTALL":              15,
 		"OPERATION_KIND_SET_SYNONYMS":         16,
+		"OPERATION_KIND_SET_STATISTICS_TABLE": 17,
 	}
 )
 
@@ -317,6 +321,8 @@ type Operation struct {
 	MinStuckVersion int64 `protobuf:"varint,13,opt,name=min_stuck_version,json=minStuckVersion,proto3" json:"min_stuck_version,omitempty"`
 	// For BEGIN_*_REPAIR, from cluster version 2: a register without a version in that range keeps its value, and gains the fence.
 	AddsFence bool `protobuf:"varint,18,opt,name=adds_fence,json=addsFence,proto3" json:"adds_fence,omitempty"`
+	// For SET_STATISTICS_TABLE.
+	StatisticsTable *StatisticsTable `protobuf:"bytes,30,opt,name=statistics_table,json=statisticsTable,proto3" json:"statistics_table,omitempty"`
 	// For PUT, SET_ATTRIBUTES and AWAIT_TEXT: a later operation of the request may give the document new readers. If this
 	// one is VERSION_CONFLICT or FENCED, the document's bounds then rise to WriteResult.refused_versions.
 	PrecedesGrant bool `protobuf:"varint,28,opt,name=precedes_grant,json=precedesGrant,proto3" json:"precedes_grant,omitempty"`
@@ -528,6 +534,13 @@ func (x *Operation) GetAddsFence() bool {
 	return false
 }
 
+func (x *Operation) GetStatisticsTable() *StatisticsTable {
+	if x != nil {
+		return x.StatisticsTable
+	}
+	return nil
+}
+
 func (x *Operation) GetPrecedesGrant() bool {
 	if x != nil {
 		return x.PrecedesGrant
@@ -605,6 +618,136 @@ func (x *Operation) GetAclPastWrites() []*PastWrite {
 	return nil
 }
 
+// Estimates of the counts that an organization's scores depend on, for the terms of one index.
+type StatisticsTable struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	IndexId   uint64                 `protobuf:"varint,1,opt,name=index_id,json=indexId,proto3" json:"index_id,omitempty"`
+	IndexUuid []byte                 `protobuf:"bytes,2,opt,name=index_uuid,json=indexUuid,proto3" json:"index_uuid,omitempty"`
+	// Set by apply: the timestamp of the operation.
+	Id uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	// The table was built from the texts up to this timestamp.
+	TextRevision uint64 `protobuf:"fixed64,4,opt,name=text_revision,json=textRevision,proto3" json:"text_revision,omitempty"`
+	// 0 removes the table.
+	DocumentCount   uint64 `protobuf:"varint,5,opt,name=document_count,json=documentCount,proto3" json:"document_count,omitempty"`
+	TitleTokenCount uint64 `protobuf:"varint,6,opt,name=title_token_count,json=titleTokenCount,proto3" json:"title_token_count,omitempty"`
+	ChunkCount      uint64 `protobuf:"varint,7,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	ChunkTokenCount uint64 `protobuf:"varint,8,opt,name=chunk_token_count,json=chunkTokenCount,proto3" json:"chunk_token_count,omitempty"`
+	// The title and chunk frequency of a term that terms lacks.
+	RareFrequency uint64 `protobuf:"varint,9,opt,name=rare_frequency,json=rareFrequency,proto3" json:"rare_frequency,omitempty"`
+	HashSeed      uint64 `protobuf:"fixed64,10,opt,name=hash_seed,json=hashSeed,proto3" json:"hash_seed,omitempty"`
+	// In increasing order. docs/development/formats/store.md has their encoding.
+	Terms         []uint64 `protobuf:"fixed64,11,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatisticsTable) Reset() {
+	*x = StatisticsTable{}
+	mi := &file_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatisticsTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatisticsTable) ProtoMessage() {}
+
+func (x *StatisticsTable) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatisticsTable.ProtoReflect.Descriptor instead.
+func (*StatisticsTable) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StatisticsTable) GetIndexId() uint64 {
+	if x != nil {
+		return x.IndexId
+	}
+	return 0
+}
+
+func (x *StatisticsTable) GetIndexUuid() []byte {
+	if x != nil {
+		return x.IndexUuid
+	}
+	return nil
+}
+
+func (x *StatisticsTable) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StatisticsTable) GetTextRevision() uint64 {
+	if x != nil {
+		return x.TextRevision
+	}
+	return 0
+}
+
+func (x *StatisticsTable) GetDocumentCount() uint64 {
+	if x != nil {
+		return x.DocumentCount
+	}
+	return 0
+}
+
+func (x *StatisticsTable) GetTitleTokenCount() uint64 {
+	if x != nil {
+		return x.TitleTokenCount
+	}
+	return 0
+}
+
+func (x *StatisticsTable) GetChunkCount() uint64 {
+	if x != nil {
+		return x.ChunkCount
+	}
+	return 0
+}
+
+func (x *StatisticsTable) GetChunkTokenCount() uint64 {
+	if x != nil {
+		return x.ChunkTokenCount
+	}
+	return 0
+}
+
+func (x *StatisticsTable) GetRareFrequency() uint64 {
+	if x != nil {
+		return x.RareFrequency
+	}
+	return 0
+}
+
+func (x *StatisticsTable) GetHashSeed() uint64 {
+	if x != nil {
+		return x.HashSeed
+	}
+	return 0
+}
+
+func (x *StatisticsTable) GetTerms() []uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 // A put or an attribute update without its content.
 type RefusedEdit struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -620,7 +763,7 @@ type RefusedEdit struct {
 
 func (x *RefusedEdit) Reset() {
 	*x = RefusedEdit{}
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +775,7 @@ func (x *RefusedEdit) String() string {
 func (*RefusedEdit) ProtoMessage() {}
 
 func (x *RefusedEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +788,7 @@ func (x *RefusedEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedEdit.ProtoReflect.Descriptor instead.
 func (*RefusedEdit) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{3}
+	return file_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RefusedEdit) GetVersion() int64 {
@@ -695,7 +838,7 @@ type RepairState struct {
 
 func (x *RepairState) Reset() {
 	*x = RepairState{}
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +850,7 @@ func (x *RepairState) String() string {
 func (*RepairState) ProtoMessage() {}
 
 func (x *RepairState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +863,7 @@ func (x *RepairState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairState.ProtoReflect.Descriptor instead.
 func (*RepairState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{4}
+	return file_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RepairState) GetEpoch() uint64 {
@@ -772,7 +915,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +927,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +940,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{5}
+	return file_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fence) GetVersion() int64 {
@@ -836,7 +979,7 @@ type VersionBounds struct {
 
 func (x *VersionBounds) Reset() {
 	*x = VersionBounds{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +991,7 @@ func (x *VersionBounds) String() string {
 func (*VersionBounds) ProtoMessage() {}
 
 func (x *VersionBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +1004,7 @@ func (x *VersionBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionBounds.ProtoReflect.Descriptor instead.
 func (*VersionBounds) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VersionBounds) GetAwaitedVersion() int64 {
@@ -904,7 +1047,7 @@ type RegisterState struct {
 
 func (x *RegisterState) Reset() {
 	*x = RegisterState{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1059,7 @@ func (x *RegisterState) String() string {
 func (*RegisterState) ProtoMessage() {}
 
 func (x *RegisterState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1072,7 @@ func (x *RegisterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterState.ProtoReflect.Descriptor instead.
 func (*RegisterState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegisterState) GetContent() *ContentState {
@@ -995,7 +1138,7 @@ type ContentState struct {
 
 func (x *ContentState) Reset() {
 	*x = ContentState{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1150,7 @@ func (x *ContentState) String() string {
 func (*ContentState) ProtoMessage() {}
 
 func (x *ContentState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1163,7 @@ func (x *ContentState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentState.ProtoReflect.Descriptor instead.
 func (*ContentState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ContentState) GetVersion() int64 {
@@ -1056,7 +1199,7 @@ type AttributesState struct {
 
 func (x *AttributesState) Reset() {
 	*x = AttributesState{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1211,7 @@ func (x *AttributesState) String() string {
 func (*AttributesState) ProtoMessage() {}
 
 func (x *AttributesState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1224,7 @@ func (x *AttributesState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributesState.ProtoReflect.Descriptor instead.
 func (*AttributesState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AttributesState) GetVersion() int64 {
@@ -1109,7 +1252,7 @@ type ACLState struct {
 
 func (x *ACLState) Reset() {
 	*x = ACLState{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1264,7 @@ func (x *ACLState) String() string {
 func (*ACLState) ProtoMessage() {}
 
 func (x *ACLState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1277,7 @@ func (x *ACLState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ACLState.ProtoReflect.Descriptor instead.
 func (*ACLState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ACLState) GetAcl() *ACL {
@@ -1163,7 +1306,7 @@ type MembershipState struct {
 
 func (x *MembershipState) Reset() {
 	*x = MembershipState{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1318,7 @@ func (x *MembershipState) String() string {
 func (*MembershipState) ProtoMessage() {}
 
 func (x *MembershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1331,7 @@ func (x *MembershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
 func (*MembershipState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MembershipState) GetVersion() int64 {
@@ -1226,7 +1369,7 @@ type PastWrite struct {
 
 func (x *PastWrite) Reset() {
 	*x = PastWrite{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1381,7 @@ func (x *PastWrite) String() string {
 func (*PastWrite) ProtoMessage() {}
 
 func (x *PastWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1394,7 @@ func (x *PastWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWrite.ProtoReflect.Descriptor instead.
 func (*PastWrite) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PastWrite) GetVersion() int64 {
@@ -1302,7 +1445,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1457,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1470,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Repair) GetCount() int64 {
@@ -1387,7 +1530,7 @@ type RepairInterval struct {
 
 func (x *RepairInterval) Reset() {
 	*x = RepairInterval{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1542,7 @@ func (x *RepairInterval) String() string {
 func (*RepairInterval) ProtoMessage() {}
 
 func (x *RepairInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1555,7 @@ func (x *RepairInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairInterval.ProtoReflect.Descriptor instead.
 func (*RepairInterval) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RepairInterval) GetCount() int64 {
@@ -1463,14 +1606,16 @@ type Generation struct {
 	// 16 random bytes, which differ even if restored disks assign id again. Empty for a generation of an earlier release.
 	Uuid []byte `protobuf:"bytes,21,opt,name=uuid,proto3" json:"uuid,omitempty"`
 	// If it is empty, the generation has one index, with its own id and uuid. See package sharing.
-	Indexes       []*IndexUse `protobuf:"bytes,22,rep,name=indexes,proto3" json:"indexes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Indexes []*IndexUse `protobuf:"bytes,22,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	// Large organizations score from a StatisticsTable. It is set for the generations created from cluster version 3 on.
+	HasStatisticsTables bool `protobuf:"varint,30,opt,name=has_statistics_tables,json=hasStatisticsTables,proto3" json:"has_statistics_tables,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1627,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1640,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Generation) GetId() uint64 {
@@ -1568,6 +1713,13 @@ func (x *Generation) GetIndexes() []*IndexUse {
 	return nil
 }
 
+func (x *Generation) GetHasStatisticsTables() bool {
+	if x != nil {
+		return x.HasStatisticsTables
+	}
+	return false
+}
+
 // An index, and the organizations for which one generation uses it.
 type IndexUse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1582,7 +1734,7 @@ type IndexUse struct {
 
 func (x *IndexUse) Reset() {
 	*x = IndexUse{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1746,7 @@ func (x *IndexUse) String() string {
 func (*IndexUse) ProtoMessage() {}
 
 func (x *IndexUse) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1759,7 @@ func (x *IndexUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexUse.ProtoReflect.Descriptor instead.
 func (*IndexUse) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IndexUse) GetId() uint64 {
@@ -1646,7 +1798,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1810,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1823,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Route) GetEpoch() uint64 {
@@ -1723,7 +1875,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1887,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1900,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Rollout) GetGenerationId() uint64 {
@@ -1808,7 +1960,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1972,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1985,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Configuration) GetRevision() uint64 {
@@ -1924,7 +2076,7 @@ type MapOrigin struct {
 
 func (x *MapOrigin) Reset() {
 	*x = MapOrigin{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2088,7 @@ func (x *MapOrigin) String() string {
 func (*MapOrigin) ProtoMessage() {}
 
 func (x *MapOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2101,7 @@ func (x *MapOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOrigin.ProtoReflect.Descriptor instead.
 func (*MapOrigin) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MapOrigin) GetVersion() uint64 {
@@ -1978,7 +2130,7 @@ type MapBranch struct {
 
 func (x *MapBranch) Reset() {
 	*x = MapBranch{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2142,7 @@ func (x *MapBranch) String() string {
 func (*MapBranch) ProtoMessage() {}
 
 func (x *MapBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2155,7 @@ func (x *MapBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapBranch.ProtoReflect.Descriptor instead.
 func (*MapBranch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MapBranch) GetFirstVersion() uint64 {
@@ -2032,7 +2184,7 @@ type RecentRevocations struct {
 
 func (x *RecentRevocations) Reset() {
 	*x = RecentRevocations{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2196,7 @@ func (x *RecentRevocations) String() string {
 func (*RecentRevocations) ProtoMessage() {}
 
 func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2209,7 @@ func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentRevocations.ProtoReflect.Descriptor instead.
 func (*RecentRevocations) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecentRevocations) GetBaseRevision() uint64 {
@@ -2084,7 +2236,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2248,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2261,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Revocation) GetTokenId() string {
@@ -2159,7 +2311,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2323,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2336,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Record) GetOutvotedNodeIds() []uint64 {
@@ -2299,7 +2451,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2463,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2476,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Split) GetChildId() uint32 {
@@ -2387,7 +2539,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2551,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2564,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ancestor) GetPartitionId() uint32 {
@@ -2442,7 +2594,7 @@ type SplitLimits struct {
 
 func (x *SplitLimits) Reset() {
 	*x = SplitLimits{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2606,7 @@ func (x *SplitLimits) String() string {
 func (*SplitLimits) ProtoMessage() {}
 
 func (x *SplitLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2619,7 @@ func (x *SplitLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitLimits.ProtoReflect.Descriptor instead.
 func (*SplitLimits) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SplitLimits) GetTextBytes() uint64 {
@@ -2511,8 +2663,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04deny\x18\x03 \x03(\tR\x04deny\x12!\n" +
 	"\flists_digest\x18\x04 \x01(\fR\vlistsDigest\x12\x1f\n" +
 	"\vlists_bytes\x18\x05 \x01(\rR\n" +
-	"listsBytes\"\xd6\n" +
-	"\n" +
+	"listsBytes\"\xa0\v\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -2538,7 +2689,8 @@ const file_record_proto_rawDesc = "" +
 	"\x13ignores_equal_lists\x18e \x01(\bR\x11ignoresEqualLists\x12*\n" +
 	"\x11min_stuck_version\x18\r \x01(\x03R\x0fminStuckVersion\x12\x1d\n" +
 	"\n" +
-	"adds_fence\x18\x12 \x01(\bR\taddsFence\x12%\n" +
+	"adds_fence\x18\x12 \x01(\bR\taddsFence\x12H\n" +
+	"\x10statistics_table\x18\x1e \x01(\v2\x1d.genswitch.v1.StatisticsTableR\x0fstatisticsTable\x12%\n" +
 	"\x0eprecedes_grant\x18\x1c \x01(\bR\rprecedesGrant\x123\n" +
 	"\x16closes_acl_on_conflict\x18` \x01(\bR\x13closesAclOnConflict\x12\x1d\n" +
 	"\n" +
@@ -2553,7 +2705,22 @@ const file_record_proto_rawDesc = "" +
 	"\x11empty_acl_version\x18\x0f \x01(\x03R\x0femptyAclVersion\x128\n" +
 	"\vpast_writes\x18\x10 \x03(\v2\x17.genswitch.v1.PastWriteR\n" +
 	"pastWrites\x12?\n" +
-	"\x0facl_past_writes\x18\x11 \x03(\v2\x17.genswitch.v1.PastWriteR\raclPastWrites\"\x97\x01\n" +
+	"\x0facl_past_writes\x18\x11 \x03(\v2\x17.genswitch.v1.PastWriteR\raclPastWrites\"\xfa\x02\n" +
+	"\x0fStatisticsTable\x12\x19\n" +
+	"\bindex_id\x18\x01 \x01(\x04R\aindexId\x12\x1d\n" +
+	"\n" +
+	"index_uuid\x18\x02 \x01(\fR\tindexUuid\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\x12#\n" +
+	"\rtext_revision\x18\x04 \x01(\x06R\ftextRevision\x12%\n" +
+	"\x0edocument_count\x18\x05 \x01(\x04R\rdocumentCount\x12*\n" +
+	"\x11title_token_count\x18\x06 \x01(\x04R\x0ftitleTokenCount\x12\x1f\n" +
+	"\vchunk_count\x18\a \x01(\x04R\n" +
+	"chunkCount\x12*\n" +
+	"\x11chunk_token_count\x18\b \x01(\x04R\x0fchunkTokenCount\x12%\n" +
+	"\x0erare_frequency\x18\t \x01(\x04R\rrareFrequency\x12\x1b\n" +
+	"\thash_seed\x18\n" +
+	" \x01(\x06R\bhashSeed\x12\x14\n" +
+	"\x05terms\x18\v \x03(\x06R\x05terms\"\x97\x01\n" +
 	"\vRefusedEdit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12.\n" +
 	"\x13is_attribute_update\x18\x02 \x01(\bR\x11isAttributeUpdate\x12!\n" +
@@ -2622,7 +2789,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12*\n" +
 	"\x11min_stuck_version\x18\x02 \x01(\x03R\x0fminStuckVersion\x12#\n" +
 	"\rstuck_version\x18\x03 \x01(\x03R\fstuckVersion\x12.\n" +
-	"\x13min_unknown_version\x18\x04 \x01(\x03R\x11minUnknownVersion\"\xc3\x02\n" +
+	"\x13min_unknown_version\x18\x04 \x01(\x03R\x11minUnknownVersion\"\xf7\x02\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -2634,7 +2801,8 @@ const file_record_proto_rawDesc = "" +
 	"\x12required_timestamp\x18\a \x01(\x06R\x11requiredTimestamp\x12'\n" +
 	"\x0faudit_timestamp\x18\x17 \x01(\x06R\x0eauditTimestamp\x12\x12\n" +
 	"\x04uuid\x18\x15 \x01(\fR\x04uuid\x120\n" +
-	"\aindexes\x18\x16 \x03(\v2\x16.genswitch.v1.IndexUseR\aindexes\"B\n" +
+	"\aindexes\x18\x16 \x03(\v2\x16.genswitch.v1.IndexUseR\aindexes\x122\n" +
+	"\x15has_statistics_tables\x18\x1e \x01(\bR\x13hasStatisticsTables\"B\n" +
 	"\bIndexUse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04uuid\x18\x02 \x01(\fR\x04uuid\x12\x12\n" +
@@ -2708,7 +2876,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"text_bytes\x18\x01 \x01(\x04R\ttextBytes\x12%\n" +
 	"\x0edocument_count\x18\x02 \x01(\x04R\rdocumentCount\x12.\n" +
-	"\x13requests_per_second\x18\x03 \x01(\x04R\x11requestsPerSecond*\xb3\x04\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x04R\x11requestsPerSecond*\xdc\x04\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_KIND_PUT\x10\x01\x12\x19\n" +
@@ -2727,7 +2895,8 @@ const file_record_proto_rawDesc = "" +
 	"\"OPERATION_KIND_BEGIN_MEMBER_REPAIR\x10\r\x12\x1d\n" +
 	"\x19OPERATION_KIND_AWAIT_TEXT\x10\x0e\x12\x1a\n" +
 	"\x16OPERATION_KIND_INSTALL\x10\x0f\x12\x1f\n" +
-	"\x1bOPERATION_KIND_SET_SYNONYMS\x10\x10B1Z/github.com/genswitch/genswitch/internal/base/pbP\x01b\x06proto3"
+	"\x1bOPERATION_KIND_SET_SYNONYMS\x10\x10\x12'\n" +
+	"#OPERATION_KIND_SET_STATISTICS_TABLE\x10\x11B1Z/github.com/genswitch/genswitch/internal/base/pbP\x01b\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once
@@ -2742,88 +2911,90 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_record_proto_goTypes = []any{
 	(OperationKind)(0),        // 0: genswitch.v1.OperationKind
 	(*Content)(nil),           // 1: genswitch.v1.Content
 	(*ACL)(nil),               // 2: genswitch.v1.ACL
 	(*Operation)(nil),         // 3: genswitch.v1.Operation
-	(*RefusedEdit)(nil),       // 4: genswitch.v1.RefusedEdit
-	(*RepairState)(nil),       // 5: genswitch.v1.RepairState
-	(*Fence)(nil),             // 6: genswitch.v1.Fence
-	(*VersionBounds)(nil),     // 7: genswitch.v1.VersionBounds
-	(*RegisterState)(nil),     // 8: genswitch.v1.RegisterState
-	(*ContentState)(nil),      // 9: genswitch.v1.ContentState
-	(*AttributesState)(nil),   // 10: genswitch.v1.AttributesState
-	(*ACLState)(nil),          // 11: genswitch.v1.ACLState
-	(*MembershipState)(nil),   // 12: genswitch.v1.MembershipState
-	(*PastWrite)(nil),         // 13: genswitch.v1.PastWrite
-	(*Repair)(nil),            // 14: genswitch.v1.Repair
-	(*RepairInterval)(nil),    // 15: genswitch.v1.RepairInterval
-	(*Generation)(nil),        // 16: genswitch.v1.Generation
-	(*IndexUse)(nil),          // 17: genswitch.v1.IndexUse
-	(*Route)(nil),             // 18: genswitch.v1.Route
-	(*Rollout)(nil),           // 19: genswitch.v1.Rollout
-	(*Configuration)(nil),     // 20: genswitch.v1.Configuration
-	(*MapOrigin)(nil),         // 21: genswitch.v1.MapOrigin
-	(*MapBranch)(nil),         // 22: genswitch.v1.MapBranch
-	(*RecentRevocations)(nil), // 23: genswitch.v1.RecentRevocations
-	(*Revocation)(nil),        // 24: genswitch.v1.Revocation
-	(*Record)(nil),            // 25: genswitch.v1.Record
-	(*Split)(nil),             // 26: genswitch.v1.Split
-	(*Ancestor)(nil),          // 27: genswitch.v1.Ancestor
-	(*SplitLimits)(nil),       // 28: genswitch.v1.SplitLimits
-	(*KeyRange)(nil),          // 29: genswitch.v1.KeyRange
-	(*Restore)(nil),           // 30: genswitch.v1.Restore
-	(*RestoreEnd)(nil),        // 31: genswitch.v1.RestoreEnd
-	(*CutRecord)(nil),         // 32: genswitch.v1.CutRecord
-	(*RestoreRecord)(nil),     // 33: genswitch.v1.RestoreRecord
+	(*StatisticsTable)(nil),   // 4: genswitch.v1.StatisticsTable
+	(*RefusedEdit)(nil),       // 5: genswitch.v1.RefusedEdit
+	(*RepairState)(nil),       // 6: genswitch.v1.RepairState
+	(*Fence)(nil),             // 7: genswitch.v1.Fence
+	(*VersionBounds)(nil),     // 8: genswitch.v1.VersionBounds
+	(*RegisterState)(nil),     // 9: genswitch.v1.RegisterState
+	(*ContentState)(nil),      // 10: genswitch.v1.ContentState
+	(*AttributesState)(nil),   // 11: genswitch.v1.AttributesState
+	(*ACLState)(nil),          // 12: genswitch.v1.ACLState
+	(*MembershipState)(nil),   // 13: genswitch.v1.MembershipState
+	(*PastWrite)(nil),         // 14: genswitch.v1.PastWrite
+	(*Repair)(nil),            // 15: genswitch.v1.Repair
+	(*RepairInterval)(nil),    // 16: genswitch.v1.RepairInterval
+	(*Generation)(nil),        // 17: genswitch.v1.Generation
+	(*IndexUse)(nil),          // 18: genswitch.v1.IndexUse
+	(*Route)(nil),             // 19: genswitch.v1.Route
+	(*Rollout)(nil),           // 20: genswitch.v1.Rollout
+	(*Configuration)(nil),     // 21: genswitch.v1.Configuration
+	(*MapOrigin)(nil),         // 22: genswitch.v1.MapOrigin
+	(*MapBranch)(nil),         // 23: genswitch.v1.MapBranch
+	(*RecentRevocations)(nil), // 24: genswitch.v1.RecentRevocations
+	(*Revocation)(nil),        // 25: genswitch.v1.Revocation
+	(*Record)(nil),            // 26: genswitch.v1.Record
+	(*Split)(nil),             // 27: genswitch.v1.Split
+	(*Ancestor)(nil),          // 28: genswitch.v1.Ancestor
+	(*SplitLimits)(nil),       // 29: genswitch.v1.SplitLimits
+	(*KeyRange)(nil),          // 30: genswitch.v1.KeyRange
+	(*Restore)(nil),           // 31: genswitch.v1.Restore
+	(*RestoreEnd)(nil),        // 32: genswitch.v1.RestoreEnd
+	(*CutRecord)(nil),         // 33: genswitch.v1.CutRecord
+	(*RestoreRecord)(nil),     // 34: genswitch.v1.RestoreRecord
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.Operation.kind:type_name -> genswitch.v1.OperationKind
 	1,  // 1: genswitch.v1.Operation.content:type_name -> genswitch.v1.Content
 	2,  // 2: genswitch.v1.Operation.acl:type_name -> genswitch.v1.ACL
-	29, // 3: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
-	8,  // 4: genswitch.v1.Operation.state:type_name -> genswitch.v1.RegisterState
-	4,  // 5: genswitch.v1.Operation.refused_edits:type_name -> genswitch.v1.RefusedEdit
-	14, // 6: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
-	14, // 7: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
-	13, // 8: genswitch.v1.Operation.past_writes:type_name -> genswitch.v1.PastWrite
-	13, // 9: genswitch.v1.Operation.acl_past_writes:type_name -> genswitch.v1.PastWrite
-	6,  // 10: genswitch.v1.RepairState.fences:type_name -> genswitch.v1.Fence
-	9,  // 11: genswitch.v1.RegisterState.content:type_name -> genswitch.v1.ContentState
-	10, // 12: genswitch.v1.RegisterState.attributes:type_name -> genswitch.v1.AttributesState
-	11, // 13: genswitch.v1.RegisterState.acl:type_name -> genswitch.v1.ACLState
-	7,  // 14: genswitch.v1.RegisterState.bounds:type_name -> genswitch.v1.VersionBounds
-	12, // 15: genswitch.v1.RegisterState.membership:type_name -> genswitch.v1.MembershipState
-	1,  // 16: genswitch.v1.ContentState.content:type_name -> genswitch.v1.Content
-	5,  // 17: genswitch.v1.ContentState.repair:type_name -> genswitch.v1.RepairState
-	2,  // 18: genswitch.v1.ACLState.acl:type_name -> genswitch.v1.ACL
-	5,  // 19: genswitch.v1.ACLState.repair:type_name -> genswitch.v1.RepairState
-	5,  // 20: genswitch.v1.MembershipState.repair:type_name -> genswitch.v1.RepairState
-	15, // 21: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
-	17, // 22: genswitch.v1.Generation.indexes:type_name -> genswitch.v1.IndexUse
-	19, // 23: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
-	16, // 24: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
-	18, // 25: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	30, // 26: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
-	31, // 27: genswitch.v1.Configuration.restore_ends:type_name -> genswitch.v1.RestoreEnd
-	23, // 28: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
-	21, // 29: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
-	22, // 30: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
-	24, // 31: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
-	3,  // 32: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	20, // 33: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	29, // 34: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	26, // 35: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	32, // 36: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
-	33, // 37: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
-	29, // 38: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	30, // 3: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
+	9,  // 4: genswitch.v1.Operation.state:type_name -> genswitch.v1.RegisterState
+	5,  // 5: genswitch.v1.Operation.refused_edits:type_name -> genswitch.v1.RefusedEdit
+	4,  // 6: genswitch.v1.Operation.statistics_table:type_name -> genswitch.v1.StatisticsTable
+	15, // 7: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
+	15, // 8: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
+	14, // 9: genswitch.v1.Operation.past_writes:type_name -> genswitch.v1.PastWrite
+	14, // 10: genswitch.v1.Operation.acl_past_writes:type_name -> genswitch.v1.PastWrite
+	7,  // 11: genswitch.v1.RepairState.fences:type_name -> genswitch.v1.Fence
+	10, // 12: genswitch.v1.RegisterState.content:type_name -> genswitch.v1.ContentState
+	11, // 13: genswitch.v1.RegisterState.attributes:type_name -> genswitch.v1.AttributesState
+	12, // 14: genswitch.v1.RegisterState.acl:type_name -> genswitch.v1.ACLState
+	8,  // 15: genswitch.v1.RegisterState.bounds:type_name -> genswitch.v1.VersionBounds
+	13, // 16: genswitch.v1.RegisterState.membership:type_name -> genswitch.v1.MembershipState
+	1,  // 17: genswitch.v1.ContentState.content:type_name -> genswitch.v1.Content
+	6,  // 18: genswitch.v1.ContentState.repair:type_name -> genswitch.v1.RepairState
+	2,  // 19: genswitch.v1.ACLState.acl:type_name -> genswitch.v1.ACL
+	6,  // 20: genswitch.v1.ACLState.repair:type_name -> genswitch.v1.RepairState
+	6,  // 21: genswitch.v1.MembershipState.repair:type_name -> genswitch.v1.RepairState
+	16, // 22: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
+	18, // 23: genswitch.v1.Generation.indexes:type_name -> genswitch.v1.IndexUse
+	20, // 24: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
+	17, // 25: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
+	19, // 26: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
+	31, // 27: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
+	32, // 28: genswitch.v1.Configuration.restore_ends:type_name -> genswitch.v1.RestoreEnd
+	24, // 29: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	22, // 30: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
+	23, // 31: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
+	25, // 32: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
+	3,  // 33: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	21, // 34: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	30, // 35: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	27, // 36: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	33, // 37: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
+	34, // 38: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
+	30, // 39: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2840,7 +3011,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/sharing"
 )
@@ -189,6 +190,7 @@ func addGeneration(configuration *pb.Configuration, generation *pb.Generation, i
 			generation.SnapshotTimestamp = max(generation.SnapshotTimestamp, replica.Clock)
 		}
 	}
+	generation.HasStatisticsTables = version.GetVersion(configuration) >= version.Version3
 	configuration.LastGenerationId = generation.Id
 	configuration.Generations = append(configuration.Generations, generation)
 	return generation.Id, nil

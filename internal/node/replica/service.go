@@ -64,6 +64,8 @@ type Config struct {
 	Logger       *slog.Logger
 	// ResultCacheBytes bounds the cache of search responses. 0 disables it.
 	ResultCacheBytes uint64
+	// MinTableDocumentCount is statistics.Partition.MinDocumentCount, or 0 for its default.
+	MinTableDocumentCount int64
 }
 
 // Service serves the requests for the replicas of one node. It is above the change log, and no state machine refers to it.
@@ -77,6 +79,7 @@ type Service struct {
 	*feedService
 	*textService
 	*segmentService
+	*tableService
 	passedAuditCount, failedAuditCount atomic.Uint64
 }
 
@@ -114,11 +117,12 @@ func Open(config Config) (*Service, error) {
 	readLimiter := query.NewLimiter(max(2, pressure.GetCoreCount()), config.Pressure.IsPaging)
 	s := &Service{
 		host: shared, writeService: writes, restoreService: &restoreService{shared, writes}, textService: &textService{shared}, segmentService: &segmentService{shared},
-		readService: &readService{shared, readLimiter}, feedService: &feedService{shared, readLimiter},
+		readService: &readService{shared, readLimiter}, feedService: &feedService{shared, readLimiter}, tableService: newTableService(shared),
 	}
 	documents.ObserveRelocations(s.setTextHints)
 	s.storeUsers.Go(s.runSweeper)
 	s.storeUsers.Go(s.runLagReports)
+	s.storeUsers.Go(s.runTableChecks)
 	s.storeUsers.Go(s.runFeedSnapshotExpiry)
 	s.storeUsers.Go(func() { config.Pressure.Run(s.stop, s.limiter.applyState) })
 	return s, nil
@@ -183,7 +187,9 @@ func (s *Service) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatu
 			status.LargestOrgBytes = uint64(current.catalog.MeasureLargestOrg())
 			status.PayloadBytes = uint64(current.catalog.GetPayloadBytes())
 			for _, g := range current.generations {
-				status.Generations = append(status.Generations, g.GetStatus())
+				progress := g.GetStatus()
+				progress.Built = progress.Built && (g.GetSettings().Ready || s.findMissingTable(current, g) == "")
+				status.Generations = append(status.Generations, progress)
 			}
 		}
 	}

@@ -10,10 +10,11 @@ import (
 )
 
 func TestReplicaWithoutTheVerificationRecordCountsAsUnreachable(t *testing.T) {
-	r := openSplitNode(t, t.TempDir()).loadParent(1)
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(1)
 	_, _, err := r.waitForWatermarks(t.Context(), &pb.VerifyRequest{
 		Timestamp: uint64(r.state.Load().clock) + 1, CandidateGenerationId: 1, ActiveGenerationId: 1, WaitMilliseconds: 1,
-	})
+	}, n.tableService)
 	require.True(t, apierror.HasCode(err, apierror.ReplicaNotReady), "the error is %v", err)
 }
 

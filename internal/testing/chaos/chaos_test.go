@@ -15,9 +15,11 @@ const seededKindCount = 33
 
 func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }
 
-func requirePassingRun(t *testing.T, schedule Schedule) {
+func requirePassingRun(t *testing.T, schedule Schedule) { requirePassingRunWithTables(t, schedule, 0) }
+
+func requirePassingRunWithTables(t *testing.T, schedule Schedule, tableDocumentCount int) {
 	testcluster.RunExclusively(t)
-	result := RunSchedule(t.Context(), Config{Binary: testcluster.GetBinary(t)}, schedule)
+	result := RunSchedule(t.Context(), Config{Binary: testcluster.GetBinary(t), TableDocumentCount: tableDocumentCount}, schedule)
 	if !result.IsPassed() {
 		t.Fatal(result.FormatText())
 	}
@@ -34,6 +36,11 @@ func TestSeededFaultsBreakNoPromise(t *testing.T) {
 			requirePassingRun(t, DrawSchedule(seed, allKinds[:seededKindCount]))
 		})
 	}
+}
+
+func TestSeededFaultsBreakNoPromiseWithTablesOfStatistics(t *testing.T) {
+	testcluster.MarkLongTest(t)
+	requirePassingRunWithTables(t, DrawSchedule(3, allKinds[:seededKindCount]), 20)
 }
 
 func TestEachLaterKindOfFaultBreaksNoPromise(t *testing.T) {

@@ -54,6 +54,8 @@ type Config struct {
 	Directory string
 	// KeepsPassingRuns keeps the directory of every run. That of a failing run is always kept.
 	KeepsPassingRuns bool
+	// TableDocumentCount is the size from which organizations get tables of statistics. With 0, all are too small for one.
+	TableDocumentCount int
 	// logRetentionMiB is at least 1, with which the log often starts a new file and replicas need snapshots.
 	logRetentionMiB int
 	// auditInterval is 3 s by default.
@@ -168,7 +170,10 @@ func (r *run) startCluster(ctx context.Context, config Config) error {
 		NodeCount:      s.NodeCount,
 		PartitionCount: s.PartitionCount,
 		SplitOrgs:      splitOrgs,
-		NodeArguments:  []string{"--log-retention-mib", strconv.Itoa(max(config.logRetentionMiB, 1)), "--audit-interval", cmp.Or(config.auditInterval, 3*time.Second).String()},
+		NodeArguments: []string{
+			"--log-retention-mib", strconv.Itoa(max(config.logRetentionMiB, 1)), "--audit-interval", cmp.Or(config.auditInterval, 3*time.Second).String(),
+			"--table-documents", strconv.Itoa(config.TableDocumentCount),
+		},
 		SpareNodeCount: 1,
 		InitArguments: append(s.getSplitArguments(),
 			"--dead-node-timeout", s.DeadNodeTimeout.String(), "--hot-reads-per-second", strconv.Itoa(s.HotReadsPerSecond)),

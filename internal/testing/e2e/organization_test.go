@@ -52,6 +52,8 @@ type organization struct {
 	documents   map[string]client.Operation
 	deleted     map[string]bool
 	revoked     map[string]bool
+	// lastTable has the statistics of the last profiled first page, or is nil if that counted them.
+	lastTable *client.TableStatistics
 }
 
 func (f *fixture) newOrganization(name string) *organization {
@@ -178,6 +180,9 @@ func (o *organization) searchOnce(api *client.Client, request client.SearchReque
 	if err != nil {
 		return nil, err
 	}
+	if request.Profile && request.Cursor == "" {
+		o.lastTable = response.Profile.Statistics
+	}
 	for _, hit := range response.Hits {
 		document, exists := o.documents[hit.ID]
 		switch {
@@ -242,15 +247,16 @@ func (o *organization) requireReferenceAnswers(api *client.Client, generation st
 		if !isActive {
 			request.Generation = generation
 		}
-		request.Limit = 10
+		request.Limit, request.Profile = 10, true
 		response := o.searchUntilFresh(api, request)
 		if response.Generation != generation {
 			o.t.Fatalf("generation %s answered, expected %s", response.Generation, generation)
 		}
-		o.requireHits(index, request, response.Hits, request.Limit)
+		o.requireHits(index.WithTable(o.lastTable), request, response.Hits, request.Limit)
 
 		request.Limit, request.Snippets = maxPageSize, new(false)
-		o.requireHits(index, request, o.readAllPages(api, request, generation), len(o.documents)+1)
+		hits := o.readAllPages(api, request, generation)
+		o.requireHits(index.WithTable(o.lastTable), request, hits, len(o.documents)+1)
 	}
 }
 

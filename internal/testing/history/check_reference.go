@@ -48,6 +48,7 @@ func (c *checker) findChangingPeriods(org OrgIndex) intervalSet {
 
 // compareWithReference compares those searches during which no document changed.
 func (c *checker) compareWithReference(searches []*Search, total tally) error {
+	c.checkTableAgreement(searches, total)
 	changingPeriods := map[OrgIndex]intervalSet{}
 	groups := map[editFreePeriod][]*Search{}
 	for _, search := range searches {
@@ -94,9 +95,10 @@ func (c *checker) compareGroup(source corpus.Source, period editFreePeriod, sear
 	}
 	referenceIndex := reference.NewIndex(period.scheme.ResolveOrg(bounds.Name), documents)
 	counts := newTally()
+	c.checkTableEstimates(referenceIndex, searches, counts)
 	for _, search := range searches {
 		user := c.resolveAccess(search.Org, search.User, search.getSpanStart(), search.End)
-		matches := slices.DeleteFunc(referenceIndex.Search(search.Query, search.MatchAny), func(match reference.Hit) bool {
+		matches := slices.DeleteFunc(referenceIndex.WithTable(search.Statistics).Search(search.Query, search.MatchAny), func(match reference.Hit) bool {
 			return !search.Filter.matchAttributes(attributes[match.ID])
 		})
 		s := c.newSearchSubject(search, counts)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
 )
 
@@ -200,6 +201,8 @@ type Search struct {
 	Total      int64  `json:"total,omitempty"`
 	// FacetCounts is keyed by GetFacetKey.
 	FacetCounts map[string]int64 `json:"facet_counts,omitempty"`
+	// Statistics are, with Compare, those that the first page reported, or nil if it counted them.
+	Statistics *api.TableStatistics `json:"statistics,omitempty"`
 }
 
 // AnyRevision is the Probe.Revision of a marker that every revision of a document contains.

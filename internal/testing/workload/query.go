@@ -88,7 +88,8 @@ func buildSearchRequest(search *history.Search, cursor string) client.SearchRequ
 // sendSearch sends search through search.Router, fills in the answer, and returns the next cursor.
 func (w *Workload) sendSearch(ctx context.Context, search *history.Search, cursor string, keepsSnippets bool) string {
 	request := buildSearchRequest(search, cursor)
-	request.Profile = search.Scheduled != 0 && w.tail.drawIsProfiled()
+	isTimed := search.Scheduled != 0 && w.tail.drawIsProfiled()
+	request.Profile = isTimed || search.Compare
 	var response *client.SearchResponse
 	w.runDataCall(ctx, &search.Call, false, func(ctx context.Context, router *client.Client) (err error) {
 		response, err = router.Search(ctx, w.orgs[search.Org].Name, request)
@@ -99,8 +100,11 @@ func (w *Workload) sendSearch(ctx context.Context, search *history.Search, curso
 		return ""
 	}
 	search.Generation, search.Stale = response.Generation, response.Stale
-	if response.Profile != nil {
+	if response.Profile != nil && isTimed {
 		w.tail.recordProfile(search, response.Profile)
+	}
+	if response.Profile != nil && search.Compare && cursor == "" {
+		search.Statistics = response.Profile.Statistics
 	}
 	if response.Total != nil {
 		search.Total, search.FacetCounts = *response.Total, decodeFacets(response.Facets)

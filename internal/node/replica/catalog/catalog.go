@@ -51,6 +51,9 @@ func Load(reader store.Reader, partition *pb.StoredPartition) (*Catalog, error) 
 	if err := c.loadDocuments(reader, keys); err != nil {
 		return nil, err
 	}
+	if err := reader.ScanStatisticsTables(keys, c.setStatisticsTable); err != nil {
+		return nil, err
+	}
 	return c, reader.ScanTextHints(keys, c.NewTextHintSetter())
 }
 
@@ -139,6 +142,10 @@ func (c *Catalog) ApplyUpdate(update store.Update) (changedText *Org) {
 		org := c.getOrCreateOrg(update.ErasedOrg)
 		c.addSize(org.eraseRegisters(update.Timestamp))
 		return org
+	}
+	if update.Statistics.Table != nil {
+		c.setStatisticsTable(update.Statistics)
+		return nil
 	}
 	if update.Membership.StoredMembership != nil {
 		c.getOrCreateOrg(update.Membership.Org).setMembership(update.Membership)

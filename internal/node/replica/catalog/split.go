@@ -64,7 +64,7 @@ func (o *Org) copyDocuments(firstHash uint64, owner *Catalog) *Org {
 		}
 		copied.memberships = o.memberships.clone()
 		copied.closed, copied.awaiting = closedMemberships{o.closed.table.clone(), o.closed.count}, awaitingSet{ordinals: *o.awaiting.ordinals.Clone()}
-		copied.membershipBytes, copied.synonyms = o.membershipBytes, o.synonyms
+		copied.membershipBytes, copied.synonyms, copied.statisticsTables = o.membershipBytes, o.synonyms, o.statisticsTables
 		copied.groupCounts, copied.groupFilter = maps.Clone(o.groupCounts), *o.groupFilter.Clone()
 		copied.attributeCounts, copied.uncountedAttributeCount = maps.Clone(o.attributeCounts), o.uncountedAttributeCount
 		copied.addPayloadBytesLocked(o.payloadBytes)
@@ -119,7 +119,7 @@ func (o *Org) clearLocked(timestamp keyspace.Timestamp) (added Size) {
 	added = Size{DocumentCount: -o.size.DocumentCount, TextBytes: -o.size.TextBytes}
 	o.documents, o.memberships, o.freeOrdinals, o.ordinals = table[identity]{}, membershipTable{}, nil, hashIndex{}
 	o.principals, o.membershipBytes, o.groupCounts = principalNames{}, 0, nil
-	o.closed, o.awaiting, o.textHints, o.synonyms = closedMemberships{}, awaitingSet{}, nil, nil
+	o.closed, o.awaiting, o.textHints, o.synonyms, o.statisticsTables = closedMemberships{}, awaitingSet{}, nil, nil, nil
 	o.attributeCounts, o.uncountedAttributeCount = nil, 0
 	o.groupFilter.Clear()
 	o.addPayloadBytesLocked(-o.payloadBytes)

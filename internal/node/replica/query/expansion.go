@@ -37,13 +37,6 @@ func (v *view) setRecencySource(lookup *search.Lookup, query *parser.Query) {
 	}
 }
 
-// encodeStatistics returns the statistics of w.query with its expansion.
-func (w *worker) encodeStatistics(statistics search.Statistics) *pb.Statistics {
-	w.statistics = statistics.Encode()
-	w.statistics.Expansion = w.query.GetExpansion()
-	return w.statistics
-}
-
 // newCandidateCounter counts the current texts that subject may read. The request's filter has no effect on corrections.
 func (w *worker) newCandidateCounter(v *view, lookup *search.Lookup, subject *catalog.Subject) typo.CountFunc {
 	matcher := v.Catalog.NewMatcher(subject, nil)

@@ -31,10 +31,10 @@ func (w *worker) collectStatistics(v *view, request *pb.StatisticsRequest, encod
 			if err != nil {
 				return err
 			}
-			statistics, err := lookup.CollectStatistics()
+			statistics, err := w.findStatistics(v, lookup)
 			if err == nil {
 				// Only the next round reports awaiting documents and invalid conditions, and that must not depend on unreadable words.
-				answer.Statistics, answer.HasNoMatch = w.encodeStatistics(statistics), !search.CanMatch(w.query.Plan, statistics) && v.Catalog.GetAwaitingCount() == 0 &&
+				answer.Statistics, answer.HasNoMatch = w.statistics, !search.CanMatch(w.query.Plan, statistics) && v.Catalog.GetAwaitingCount() == 0 &&
 					!v.mayHaveDocumentID(w.request.Org, w.query) && !parser.MayHaveCondition(w.request)
 			}
 			return err
@@ -121,8 +121,8 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	options := search.Options{Limit: int(request.Limit) + 1, MinScore: limits.minScore}
 	if request.Statistics != nil {
 		options.Statistics = search.DecodeStatistics(request.Statistics)
-	} else if options.Statistics, err = lookup.CollectStatistics(); err == nil {
-		answer.Statistics = w.encodeStatistics(options.Statistics)
+	} else if options.Statistics, err = w.findStatistics(v, lookup); err == nil {
+		answer.Statistics = w.statistics
 	}
 	if err != nil {
 		return err

@@ -292,6 +292,7 @@ func TestMergeIsIdempotentAndModifiesNoArgument(t *testing.T) {
 func TestLeaderProposesExactlyTheKindsThatCanBeApplied(t *testing.T) {
 	for kind := range pb.OperationKind(len(pb.OperationKind_name) + 1) {
 		_, _, err := register.Merge(register.State{}, &pb.Operation{Kind: kind}, 1)
-		require.Equal(t, err == nil || kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG, store.CanApplyKind(kind), "kind %s", kind)
+		isAppliedByStore := kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG || kind == pb.OperationKind_OPERATION_KIND_SET_STATISTICS_TABLE
+		require.Equal(t, err == nil || isAppliedByStore, store.CanApplyKind(kind), "kind %s", kind)
 	}
 }

@@ -15,7 +15,7 @@ import (
 // CanApplyKind reports whether a record of RecordFormatVersion may have an operation of kind.
 func CanApplyKind(kind pb.OperationKind) bool {
 	isReset := pb.OperationKind_OPERATION_KIND_RESET_CONTENT <= kind && kind <= pb.OperationKind_OPERATION_KIND_RESET_MEMBER
-	return pb.OperationKind_OPERATION_KIND_PUT <= kind && kind <= pb.OperationKind_OPERATION_KIND_SET_SYNONYMS && !isReset
+	return pb.OperationKind_OPERATION_KIND_PUT <= kind && kind <= pb.OperationKind_OPERATION_KIND_SET_STATISTICS_TABLE && !isReset
 }
 
 // ApplyOperation merges operation into its registers. It uses the CountPositions timestamps that end
@@ -30,6 +30,9 @@ func (b *Batch) ApplyOperation(operation *pb.Operation, timestamp keyspace.Times
 	}
 	if erasure := b.findErasure(operation); erasure != nil {
 		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_ORG_ERASED}, schedulePurge(b.batch, erasure)
+	}
+	if operation.Kind == pb.OperationKind_OPERATION_KIND_SET_STATISTICS_TABLE {
+		return b.setStatisticsTable(operation, timestamp)
 	}
 	operation, err := b.acls.detachIncoming(operation)
 	switch {

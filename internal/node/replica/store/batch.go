@@ -44,9 +44,10 @@ type Batch struct {
 	DependentTimestamp keyspace.Timestamp
 }
 
-// Update is the erasure of ErasedOrg, if that is set, or the new value of a membership, if
-// Membership.StoredMembership is set, or else of a document.
+// Update is the erasure of ErasedOrg, if that is set, or the new value of a membership, if Membership.StoredMembership
+// is set, or of a table of statistics, if Statistics.Table is set, or else of a document.
 type Update struct {
+	Statistics OrgStatistics
 	ErasedOrg  string
 	Membership Membership
 	Document   Document

@@ -16,6 +16,7 @@ const (
 	tableConfiguration = 'c'
 	tableDocuments     = 'd'
 	tableErasures      = 'e'
+	tableStatistics    = 'f'
 	tableGarbage       = 'g'
 	tableStagedLines   = 'i'
 	tableCutMarkers    = 'k'
@@ -115,7 +116,8 @@ func getRangeSpan(table byte, keys keyspace.Range) pebble.KeyRange {
 // getDataSpans returns, in key order, all of a partition except its state, configuration and positions.
 func getDataSpans(keys keyspace.Range) []pebble.KeyRange {
 	return []pebble.KeyRange{
-		getRangeSpan(tableACLs, keys), getRangeSpan(tableDocuments, keys), getRangeSpan(tableErasures, keys), getRangeSpan(tableGarbage, keys),
+		getRangeSpan(tableACLs, keys), getRangeSpan(tableDocuments, keys), getRangeSpan(tableErasures, keys), getRangeSpan(tableStatistics, keys),
+		getRangeSpan(tableGarbage, keys),
 		getRangeSpan(tableStagedLines, keys), getRangeSpan(tableMemberships, keys), getRangeSpan(tableResets, keys), getRangeSpan(tableTexts, keys),
 	}
 }

@@ -36,7 +36,9 @@ func (s *Store) PurgeErasures(ctx context.Context) error {
 	})
 	for _, erasure := range pending {
 		keys := keyspace.DecodeRange(erasure.Range)
-		spans := []pebble.KeyRange{getRangeSpan(tableDocuments, keys), getRangeSpan(tableMemberships, keys), getRangeSpan(tableResets, keys)}
+		spans := []pebble.KeyRange{
+			getRangeSpan(tableDocuments, keys), getRangeSpan(tableMemberships, keys), getRangeSpan(tableResets, keys), getRangeSpan(tableStatistics, keys),
+		}
 		for len(spans) > 0 && err == nil {
 			if spans, err = s.purgeBatch(erasure, spans); err == nil {
 				err = ctx.Err()
@@ -86,6 +88,7 @@ func (b *Batch) purgeRegister(key, value []byte) (err error) {
 		stored := &pb.StoredMembership{}
 		err = decodeMessage(value, stored)
 		positions[0] = stored.Timestamp
+	case tableStatistics: // It has no position.
 	case tableResets:
 		stored := &pb.StoredReset{}
 		err = decodeMessage(value, stored)

@@ -1,0 +1,88 @@
+package search
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
+	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/testing/reference"
+)
+
+func buildTable(t *testing.T, index *Index, documentShare float64) *pb.StatisticsTable {
+	table, err := index.GetView().BuildStatisticsTable(documentShare, 1, func() {})
+	require.NoError(t, err)
+	return table
+}
+
+func parseWords(scheme *analysis.Scheme, text string) *queryplan.Plan {
+	return parser.ParseRequest(scheme, &pb.SearchRequest{Query: text, MatchAny: true, QueryVersion: 3}, parser.Environment{}).Plan
+}
+
+func TestTableHasTheCountsOfFrequentTermsAndOneFrequencyForOthers(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		scheme, index, ordinal := generateScheme(t, random), NewIndex(), Ordinal(0)
+		for i := range 3 {
+			var documents []reference.Document
+			var ordinals []Ordinal
+			for range 100 {
+				documents, ordinals = append(documents, generateDocument(random, fmt.Sprint(ordinal))), append(ordinals, ordinal)
+				ordinal++
+			}
+			built := slices.Collect(buildIndex(scheme, documents...).GetView().GetSegments())[0]
+			index.Add([]*segment.Segment{built, copyToFile(t, built), copyToFile(t, extendSegment(t, built))}[i], ordinals)
+		}
+		query := parseWords(scheme, generateText(random, 40)+" absent")
+		counted, err := index.GetView().NewLookup(query).CollectStatistics()
+		require.NoError(t, err)
+		estimated := LookUpStatistics(query, buildTable(t, index, 0.25))
+		require.Equal(t, []uint64{4 * counted.DocumentCount, 4 * counted.TitleTokenCount, 4 * counted.ChunkCount, 4 * counted.ChunkTokenCount},
+			[]uint64{estimated.DocumentCount, estimated.TitleTokenCount, estimated.ChunkCount, estimated.ChunkTokenCount})
+		for i, term := range ListScoredTerms(query) {
+			titleCount, chunkCount := counted.TitleFrequencies[i], counted.ChunkFrequencies[i]
+			if titleCount+chunkCount < minListedFrequency {
+				titleCount, chunkCount = 0, 0
+			}
+			require.InEpsilon(t, 4*max(titleCount, minListedFrequency/2), estimated.TitleFrequencies[i], 0.01, "seed %d, term %q", seed, term)
+			require.InEpsilon(t, 4*max(chunkCount, minListedFrequency/2), estimated.ChunkFrequencies[i], 0.01, "seed %d, term %q", seed, term)
+		}
+	}
+}
+
+func TestTableDiscountsDeletedDocuments(t *testing.T) {
+	scheme := mustParseScheme(t, analysis.InitialSchemeJSON)
+	var documents []reference.Document
+	for i := range 400 {
+		documents = append(documents, reference.Document{ID: fmt.Sprint(i), Body: []string{"vpn", "printer"}[i%2]})
+	}
+	index := buildIndex(scheme, documents...)
+	for ordinal := range Ordinal(300) {
+		index.Remove(ordinal)
+	}
+	estimated := LookUpStatistics(parseWords(scheme, "vpn"), buildTable(t, index, 1))
+	require.Equal(t, []uint64{100, 50}, []uint64{estimated.DocumentCount, estimated.ChunkFrequencies[0]})
+}
+
+func TestTableKeepsTheMostFrequentTermsWithinItsLimit(t *testing.T) {
+	scheme := mustParseScheme(t, analysis.InitialSchemeJSON)
+	var body strings.Builder
+	for i := range maxTableTerms + 1 {
+		fmt.Fprintf(&body, "w%d ", i)
+	}
+	var documents []reference.Document
+	for i := range 2 * minListedFrequency {
+		documents = append(documents, reference.Document{ID: fmt.Sprint(i), Body: []string{body.String(), ""}[i%2] + "vpn"})
+	}
+	table := buildTable(t, buildIndex(scheme, documents...), 1)
+	require.LessOrEqual(t, len(table.Terms), maxTableTerms)
+	require.Equal(t, []uint64{2 * minListedFrequency}, LookUpStatistics(parseWords(scheme, "vpn"), table).ChunkFrequencies)
+}

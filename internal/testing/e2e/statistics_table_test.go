@@ -1,0 +1,105 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
+)
+
+// tableArguments give a table to each organization with 50 documents in its home partition.
+var tableArguments = []string{"--table-documents=50"}
+
+// getTable returns the statistics that generation uses for request's query, or nil if it counts them.
+func (o *organization) getTable(api *client.Client, generation string) *client.TableStatistics {
+	o.t.Helper()
+	o.searchUntilFresh(api, client.SearchRequest{Query: "reset vpn absent", Operator: client.OperatorOr, Generation: generation, Profile: true})
+	return o.lastTable
+}
+
+// waitForTable returns a table of generation that estimates the number of o's documents within the error of the sample.
+func (o *organization) waitForTable(generation string) (table *client.TableStatistics) {
+	o.t.Helper()
+	waitUntil(o.t, "a current table", func() error {
+		if table = o.getTable(o.api, generation); table == nil || max(float64(table.DocumentCount)/float64(len(o.documents)), float64(len(o.documents))/float64(table.DocumentCount)) > 1.25 {
+			return fmt.Errorf("the table is %+v for %d documents", table, len(o.documents))
+		}
+		return nil
+	})
+	return table
+}
+
+func TestTableSurvivesSplitsAndRestartsAndIsEqualOnEveryReplica(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1, NodeArguments: tableArguments})
+	large, small := f.newOrganization("large"), f.newOrganization("small")
+	large.loadDocuments(480)
+	small.loadDocuments(40)
+	large.waitForTable(oldGeneration)
+	large.requireActiveAnswers(oldGeneration)
+
+	// The new generation's table is built from all documents, and then nothing drifts.
+	f.buildNewGeneration()
+	expected := large.getTable(f.api, newGeneration)
+	require.NotNil(t, expected, "a ready generation has its table")
+	require.EqualValues(t, 480, expected.DocumentCount)
+	_, _, termErrors := large.buildReference(newGeneration).MeasureTableErrors(expected, 0.1)
+	require.Len(t, termErrors, 2)
+	for term, factor := range termErrors {
+		require.Less(t, factor, 1.01, term)
+	}
+	f.cutOver()
+	large.writeRange(0, 16, large.newChange)
+	f.killProcesses(f.Nodes...)
+	f.restartProcesses(f.Nodes...)
+	f.runOnEachReplica(func(api *client.Client) { require.Equal(t, expected, large.getTable(api, newGeneration)) })
+
+	large.splitInto(4)
+	require.NotNil(t, large.getTable(f.api, newGeneration))
+	f.runOnEachReplica(func(api *client.Client) { large.requireReferenceAnswers(api, newGeneration, true) })
+	require.Nil(t, small.getTable(f.api, newGeneration))
+	small.requireActiveAnswers(newGeneration)
+}
+
+func TestTableFollowsTheCorpusAndCursorsKeepTheirs(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"acme": 2}, NodeArguments: tableArguments})
+	o := f.newOrganization("acme")
+	o.loadDocuments(300)
+	o.waitForTable(oldGeneration)
+	request := client.SearchRequest{Query: "reset vpn", Limit: 5, Profile: true}
+	firstPage := o.searchUntilFresh(f.api, request)
+	firstTable := o.lastTable
+
+	// These do not match, so only the table can change the second page.
+	o.writeRange(300, 900, func(index int) client.Operation {
+		put := o.newPut(formatID(index))
+		put.Title, put.Body = "", commonTerm
+		return put
+	})
+	require.NotEqual(t, firstTable.TableID, o.waitForTable(oldGeneration).TableID)
+	request.Cursor = firstPage.NextCursor
+	hits := append(firstPage.Hits, o.searchUntilFresh(f.api, request).Hits...)
+	o.requireHits(o.buildReference(oldGeneration).WithTable(firstTable), request, hits, 2*request.Limit)
+	o.requireActiveAnswers(oldGeneration)
+
+	// Edits keep the number of documents.
+	o.writeRange(300, 900, func(index int) client.Operation { return o.newPut(formatID(index)) })
+	index := o.buildReference(oldGeneration)
+	waitUntil(t, "a table of the edited texts", func() error {
+		if _, lengthError, _ := index.MeasureTableErrors(o.getTable(f.api, oldGeneration), 1); lengthError > 1.25 {
+			return fmt.Errorf("the mean length of chunks is wrong by a factor of %.2f", lengthError)
+		}
+		return nil
+	})
+
+	o.writeRange(10, 900, func(index int) client.Operation { return o.newDelete(formatID(index)) })
+	waitUntil(t, "the removal of the table", func() error {
+		if table := o.getTable(f.api, oldGeneration); table != nil {
+			return fmt.Errorf("the table is %+v", table)
+		}
+		return nil
+	})
+	o.requireActiveAnswers(oldGeneration)
+}
