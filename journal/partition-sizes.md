@@ -38,3 +38,8 @@ A floor of 4 GiB in place of 2 saved only 5% of the partitions a query, and left
 At 6 TB the heaviest node first had 2.2 to 3.0 times the mean. The largest organization's 96 replicas put 96 nodes at their limit of search load, so they refused
 even the smallest partition, and the other four took everything. Forbidding moves for searches onto heavy nodes fixed the data, but left one node with 5 times the
 searches. The cause was the precision of an estimate: a search weight under 1/64 of the greatest now counts as 0.
+
+## On separate machines
+
+The model assumes that a move copies as fast as a node grows. Do splits and moves keep up with a bulk load on real disks, and how much disk does a node need meanwhile?
+Six machines with the 10 GB of text that each has in `large` can answer that.

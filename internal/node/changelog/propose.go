@@ -35,13 +35,19 @@ type proposalQueue struct {
 // apierror.NotLeader or apierror.Overloaded, data is certainly never applied. After
 // apierror.Unavailable, it may be.
 func (g *Group) Propose(ctx context.Context, data []byte, class Class) (any, error) {
-	return g.proposals.runProposal(ctx, class, func() (*proposal, error) { return g.proposals.appendProposal(data, class) })
+	return g.proposals.runProposal(ctx, class, g.update, func() (*proposal, error) { return g.proposals.appendProposal(data, class) })
 }
 
 // ProposeUnlessRecovered is Propose for data that was checked while GetRecoveryNumber returned recoveryNumber. A later
 // recovery can have made this replica the leader, and the result is then apierror.ReplicaNotReady.
 func (g *Group) ProposeUnlessRecovered(ctx context.Context, data []byte, class Class, recoveryNumber uint64) (any, error) {
-	return g.proposals.runProposal(ctx, class, func() (*proposal, error) {
+	update := g.update
+	if class == ClassBatchedEdit {
+		edit := &batchedEdit{group: g}
+		defer func() { edit.batch.markEnded() }()
+		update, class = edit.update, ClassEdit
+	}
+	return g.proposals.runProposal(ctx, class, update, func() (*proposal, error) {
 		if g.getRecoveryNumber() != recoveryNumber {
 			return nil, g.newNotReadyError("has been recovered during the request")
 		}
@@ -64,9 +70,9 @@ func (g *Group) RunAfterProposals(action func()) {
 	}()
 }
 
-// runProposal calls appendEntry on a leader, with mutex held, and waits for the entry's result.
-func (q *proposalQueue) runProposal(ctx context.Context, class Class, appendEntry func() (*proposal, error)) (any, error) {
-	appended, err := q.admitProposal(ctx, class, appendEntry)
+// runProposal calls appendEntry on a leader, through Group.update or its equivalent, and waits for the entry's result.
+func (q *proposalQueue) runProposal(ctx context.Context, class Class, update func(func()) bool, appendEntry func() (*proposal, error)) (any, error) {
+	appended, err := q.admitProposal(ctx, class, update, appendEntry)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +91,7 @@ func (q *proposalQueue) runProposal(ctx context.Context, class Class, appendEntr
 
 // admitProposal waits at most AdmissionTicks for the backlog to leave room for class. Proposals
 // that have to wait are admitted in order: only the holder of the class's lock looks for room.
-func (q *proposalQueue) admitProposal(ctx context.Context, class Class, appendEntry func() (*proposal, error)) (*proposal, error) {
+func (q *proposalQueue) admitProposal(ctx context.Context, class Class, update func(func()) bool, appendEntry func() (*proposal, error)) (*proposal, error) {
 	g := q.group
 	var timeout <-chan time.Time
 	lock, hasLock := q.admissionLocks[class], false
@@ -98,7 +104,7 @@ func (q *proposalQueue) admitProposal(ctx context.Context, class Class, appendEn
 		var appended *proposal
 		var backlogReduced <-chan struct{}
 		var err error
-		isRunning := g.update(func() {
+		isRunning := update(func() {
 			g.quiescence.wakeAllReplicas()
 			if !g.isLeader() {
 				err = q.newNotLeaderError(g.leader)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/register"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
 // findOmittedACLs returns those of request.OptionalIndexes that need not be written. These are the ACLs of refused puts, most of
@@ -72,4 +74,16 @@ func (s *writeService) mayChangeAccess(operation *pb.Operation) (bool, error) {
 	}
 	stored, err := s.store.ReadACL(document)
 	return !slices.Equal(stored.GetAllow(), operation.Acl.Allow) || !slices.Equal(stored.GetDeny(), operation.Acl.Deny), err
+}
+
+// mayRevokeAccess is false for an edit that brings no ACL, or one that changes nothing.
+func (s *writeService) mayRevokeAccess(operation *pb.Operation) bool {
+	if !document.IsEdit(operation) || store.MayHideDocument(operation) {
+		return true
+	}
+	if operation.Acl == nil {
+		return false
+	}
+	mayChange, err := s.mayChangeAccess(operation)
+	return mayChange || err != nil
 }

@@ -44,3 +44,25 @@ func TestOptionalACLIsOmittedOnlyIfItChangesNobodysAccess(t *testing.T) {
 		require.Equal(t, row.isOmitted, len(omitted) > 0, name)
 	}
 }
+
+func TestOnlyAnEditThatRevokesNothingMayWaitForABatch(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	n.applyRecord(n.loadParent(1), &pb.Record{Operations: []*pb.Operation{newACLWrite("0", 5, "user:a", "user:b")}})
+	newPut := func(id string, acl *pb.ACL) *pb.Operation { return storetest.NewPut(splitOrg, id, 9, "ticket", acl) }
+	withheld := newPut("0", nil)
+	withheld.IsWithheld = true
+	for name, row := range map[string]struct {
+		operation *pb.Operation
+		mayRevoke bool
+	}{
+		"no ACL":        {newPut("0", nil), false},
+		"same lists":    {newPut("0", newACLWrite("0", 6, "user:a", "user:b").Acl), false},
+		"new document":  {newPut("absent", newACLWrite("absent", 1, "user:a").Acl), false},
+		"dropped allow": {newPut("0", newACLWrite("0", 6, "user:a").Acl), true},
+		"withheld put":  {withheld, true},
+		"delete":        {storetest.NewDelete(splitOrg, "0", 9), true},
+		"ACL alone":     {newACLWrite("0", 6, "user:a", "user:b"), true},
+	} {
+		require.Equal(t, row.mayRevoke, n.mayRevokeAccess(row.operation), name)
+	}
+}

@@ -196,8 +196,7 @@ func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (oper
 		operation := operations[operationCount]
 		isPut, incomingBytes := operation.Kind == pb.OperationKind_OPERATION_KIND_PUT, int64(operation.Acl.SizeVT())
 		setsLiveness := isPut || operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE
-		mayHide := operation.Kind == pb.OperationKind_OPERATION_KIND_AWAIT_TEXT || operation.AwaitedVersion != 0 || operation.AwaitedAttributesVersion != 0 ||
-			len(operation.RefusedEdits) > 0 || operation.IsInvalid || operation.IsWithheld
+		mayHide := MayHideDocument(operation)
 		if !setsLiveness && !mayHide && incomingBytes <= maxEmbeddedACLBytes {
 			continue
 		}
@@ -244,4 +243,10 @@ func (s *Store) detachACLs(keys keyspace.Range) error {
 		}
 		return errors.Join(err, batch.Close())
 	})
+}
+
+// MayHideDocument reports whether an operation can make its document unreadable by other means than a delete or its lists.
+func MayHideDocument(operation *pb.Operation) bool {
+	return operation.Kind == pb.OperationKind_OPERATION_KIND_AWAIT_TEXT || operation.AwaitedVersion != 0 || operation.AwaitedAttributesVersion != 0 ||
+		len(operation.RefusedEdits) > 0 || operation.IsInvalid || operation.IsWithheld
 }
