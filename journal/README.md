@@ -32,6 +32,9 @@ are those of the commit and machine that an entry describes.
 | [Cold workers](cold-workers.md) | Why are short builds of real text slow, and what did each change gain? |
 | [Interrupted builds](interrupted-builds.md) | What does a power loss, a restart or a slow node cost a build? |
 | [Estimating a build](build-estimate.md) | How is a build's time predicted, and how wrong is it? |
+| [Majority gate](majority-gate.md) | How does a cutover proceed without a slow replica? |
+| [One pacer](one-pacer.md) | When does slowing background work down help serving? |
+| [Copies in a build](build-copies.md) | When is a unit indexed twice, and how do a dozen readers get it? |
 | [Stalled writeback](stalled-writeback.md) | Why were cores idle in builds with slow syncs? |
 
 ## Text and the index
