@@ -56,7 +56,6 @@ type breakdownRecorder struct {
 
 func (e *environment) startBreakdownRecorder(resultsDirectory string) (*breakdownRecorder, error) {
 	r := &breakdownRecorder{environment: e, resultsDirectory: resultsDirectory, closeTimeline: func() error { return nil }}
-	r.profiles.monitorAddresses, r.profiles.encoded = e.config.MonitorAddresses, map[string][][]byte{}
 	var timeline *json.Encoder
 	if resultsDirectory != "" {
 		if err := os.MkdirAll(resultsDirectory, 0o700); err != nil {
@@ -73,10 +72,11 @@ func (e *environment) startBreakdownRecorder(resultsDirectory string) (*breakdow
 		timeline, r.closeTimeline = json.NewEncoder(compressor), func() error { return errors.Join(compressor.Close(), file.Close()) }
 	}
 	r.taskCtx, r.cancelTasks = context.WithCancel(context.Background())
-	r.machines = e.startMachineRecorder(nil, timeline)
+	r.machines = e.startMachineRecorder(nil, resultsDirectory != "" || e.config.Profile.hasOwnCores(), timeline)
+	r.profiles.machines, r.profiles.encoded = r.machines.machines, map[string][][]byte{}
 	r.sampleCounters()
 	r.stopCounters = callPeriodically(windowDuration, r.sampleCounters)
-	if len(e.config.MonitorAddresses) > 0 {
+	if len(r.machines.machines) > 0 {
 		r.tasks.Go(func() {
 			for ctxtime.Sleep(r.taskCtx, clusterStatusInterval) == nil {
 				r.printClusterStatus()
@@ -138,12 +138,18 @@ func (r *breakdownRecorder) getFileName() string {
 	return fmt.Sprintf("%02d-%s", len(r.periods), strings.Trim(fileNameSeparatorPattern.ReplaceAllString(r.periods[len(r.periods)-1].Name, "-"), "-"))
 }
 
-// addTransfer follows the files of categoryPrefix on each machine until end, or until the later time that lateEnds has for its host.
+// addTransfer follows the files of categoryPrefix on each machine until end, or until the later time that lateEnds has for the address of its node.
 func (r *breakdownRecorder) addTransfer(name, categoryPrefix string, start, end history.Time, lateEnds map[string]history.Time) {
 	r.transfers = append(r.transfers, func() Transfer {
 		transfer := Transfer{Name: name, Duration: end - start}
 		for _, machine := range r.machines.machines {
-			if finish, isFound := measureFinish(machine.samples, categoryPrefix, start, max(end, lateEnds[getHost(machine.name)])); isFound {
+			machineEnd := end
+			for address, lateEnd := range lateEnds {
+				if machine.hasNode(address) {
+					machineEnd = max(end, lateEnd)
+				}
+			}
+			if finish, isFound := measureFinish(machine.samples, categoryPrefix, start, machineEnd); isFound {
 				transfer.Finishes = append(transfer.Finishes, finish)
 			}
 		}
@@ -154,8 +160,6 @@ func (r *breakdownRecorder) addTransfer(name, categoryPrefix string, start, end 
 		return transfer
 	})
 }
-
-func getHost(address string) string { return address[:max(0, strings.LastIndexByte(address, ':'))] }
 
 // saveCluster writes the cluster's nodes and partitions in the background. A failure is only printed.
 func (r *breakdownRecorder) saveCluster(ctx context.Context) {
@@ -197,16 +201,16 @@ func (r *breakdownRecorder) endRecording(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, machineSampleTimeout)
 	defer cancel()
 	var mutex sync.Mutex
-	for _, address := range r.config.MonitorAddresses {
+	for _, machine := range r.machines.machines {
 		r.tasks.Go(func() {
-			var warnings []Warning
-			if err := fetchJSON(ctx, "http://"+address+"/warnings", &warnings); err != nil {
+			warnings, err := machine.listWarnings(ctx)
+			if err != nil {
 				warnings = []Warning{{Message: "unreadable log", Count: 1, MachineCount: 1, Example: "cannot read the warnings: " + err.Error()}}
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, warning := range warnings {
-				warning.ExampleMachine = getHost(address)
+				warning.ExampleMachine = machine.name
 				r.warnings = append(r.warnings, warning)
 			}
 		})

@@ -14,7 +14,7 @@ import (
 
 // addBuildingMachine adds a machine that writes 1,000 MB in buildSeconds from second 10 on, and extends its segments from second 50 on.
 func addBuildingMachine(r *machineRecorder, name string, buildSeconds int64, searchRate float64) {
-	r.addMachine(name, nil)
+	r.addMachine(name, remoteMonitor(name))
 	for second := range int64(100) {
 		megabytes := min(1000, max(0, second-10)*1000/buildSeconds)
 		if megabytes == 1000 && second > 50 && buildSeconds < 40 {
@@ -32,8 +32,8 @@ func TestBuildEndsOnEachMachineEvenAfterTheCutover(t *testing.T) {
 	addBuildingMachine(r.machines, "late:1", 80, 1)
 	addBuildingMachine(r.machines, "first:1", 10, 1)
 	addBuildingMachine(r.machines, "median:1", 20, 4)
-	r.machines.addMachine("unreachable:1", nil)
-	r.addTransfer("build", "generation ", 10*time.Second, 40*time.Second, map[string]history.Time{"late": 91 * time.Second})
+	r.machines.addMachine("unreachable:1", remoteMonitor("unreachable:1"))
+	r.addTransfer("build", "generation ", 10*time.Second, 40*time.Second, map[string]history.Time{"late:2": 91 * time.Second})
 	breakdown := Breakdown{Transfers: []Transfer{r.transfers[0]()}}
 	require.Contains(t, breakdown.formatTransfers(), "build\t30.0 s\t1000 MB\t4.0 s\t7.5\t20 s\t80 s\t80 s\t0 s\t4.00\n")
 	busiest, ratio := breakdown.Transfers[0].Machines.findBusiestNode()

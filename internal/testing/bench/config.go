@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/testing/corpus"
@@ -28,7 +29,9 @@ type Profile struct {
 	CoreCount int `json:"cores"`
 	// TrafficCoreCount, if not 0, selects the live load of that many cores in place of CoreCount.
 	TrafficCoreCount int `json:"traffic_cores,omitempty"`
-	// IsUneven gives each pair of a node and a router its own cores, and makes two pairs slow. The live load is that of the remaining CPU time.
+	// PinsPairs gives each pair of a node and a router its own cores.
+	PinsPairs bool `json:"pinned_pairs,omitempty"`
+	// IsUneven implies PinsPairs, and makes two pairs slow. The live load is that of the remaining CPU time.
 	IsUneven bool `json:"uneven,omitempty"`
 	// OmitsStalls makes an uneven profile its own baseline: no pair is slow, and all else is the same.
 	OmitsStalls bool `json:"no_stalls,omitempty"`
@@ -48,6 +51,8 @@ type Profile struct {
 	ServeDuration time.Duration `json:"serve_ns"`
 }
 
+const modifiedSuffix = " (modified)"
+
 var profiles = []Profile{
 	{Name: "small", DocumentCount: 20_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 4,
 		LargestOrgPartitionCount: 2, WarmUpDuration: 10 * time.Second, ServeDuration: 10 * time.Second},
@@ -63,6 +68,10 @@ var profiles = []Profile{
 	{Name: "uneven", DocumentCount: 750_000, OrgCount: 200, NodeCount: 12, RouterCount: 12, CoreCount: 24, QueryLatencyTarget: networkQueryLatencyTarget,
 		IsUneven: true, RoundTripTime: 2 * time.Millisecond,
 		LargestOrgPartitionCount: 8, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
+	// A node cannot serve a whole partition of the largest organization here, but a third of it.
+	{Name: "hot", DocumentCount: 750_000, OrgCount: 20, NodeCount: 12, RouterCount: 12, CoreCount: 24, QueryLatencyTarget: networkQueryLatencyTarget,
+		PinsPairs: true, RoundTripTime: 2 * time.Millisecond,
+		LargestOrgPartitionCount: 2, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
 	// The load generator needs more cores than the cluster to saturate it.
 	{Name: "serving", DocumentCount: 100_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 12,
 		LargestOrgPartitionCount: 2, WarmUpDuration: 5 * time.Second, ServeDuration: 4 * time.Second},
@@ -105,10 +114,12 @@ func (p Profile) ApplyOverrides(overrides Profile) Profile {
 	p.WarmUpDuration = cmp.Or(overrides.WarmUpDuration, p.WarmUpDuration)
 	p.ServeDuration = cmp.Or(overrides.ServeDuration, p.ServeDuration)
 	if p != original {
-		p.Name += " (modified)"
+		p.Name += modifiedSuffix
 	}
 	return p
 }
+
+func (p Profile) hasOwnCores() bool { return p.PinsPairs || p.IsUneven }
 
 // getLiveTraffic returns the load that the cluster carries during a run.
 func (p Profile) getLiveTraffic() workload.Traffic {
@@ -200,8 +211,8 @@ func (c *Config) CheckProfile() error {
 	switch p := c.Profile; {
 	case !p.IsUneven && p.OmitsStalls:
 		return errors.New("--no-stalls requires --profile uneven")
-	case p.IsUneven && (c.usesExistingCluster() || runtime.GOOS != "linux"):
-		return errors.New("--profile uneven needs a cluster that the benchmark starts, on Linux")
+	case p.hasOwnCores() && (c.usesExistingCluster() || runtime.GOOS != "linux"):
+		return fmt.Errorf("--profile %s needs a cluster that the benchmark starts, on Linux", strings.TrimSuffix(p.Name, modifiedSuffix))
 	case p.IsUneven && (p.NodeCount != p.RouterCount || p.NodeCount <= slowMachineCount):
 		return fmt.Errorf("--profile uneven with %d nodes and %d routers: expected equal numbers of at least %d", p.NodeCount, p.RouterCount, slowMachineCount+1)
 	}

@@ -17,11 +17,11 @@ func assignCores(cpus []int, coreCount int) coreAssignment {
 	return coreAssignment{clusterCPUs: cpus[:coreCount], generatorCPUs: cpus[coreCount:]}
 }
 
-// getMachineCPUs returns the CPUs of the node and the router with an index. The pairs of an uneven profile share
+// getMachineCPUs returns the CPUs of the node and the router with an index. Pinned pairs share
 // a CPU only if there are fewer CPUs than pairs.
 func (a coreAssignment) getMachineCPUs(profile Profile, index int) []int {
 	cpuCount, machineCount := len(a.clusterCPUs), profile.NodeCount
-	if !profile.IsUneven || cpuCount == 0 {
+	if !profile.hasOwnCores() || cpuCount == 0 {
 		return a.clusterCPUs
 	}
 	index %= machineCount // A spare node has no CPUs of its own.

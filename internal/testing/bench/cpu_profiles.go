@@ -26,7 +26,7 @@ const (
 
 // profileRecorder takes CPU profiles of all nodes and routers at once. It merges them only at the end, when the cores are free.
 type profileRecorder struct {
-	monitorAddresses []string
+	machines []*recordedMachine
 
 	mutex sync.Mutex
 	// encoded has the machines' profiles by the name of their merged file, without its extension.
@@ -38,9 +38,9 @@ func (p *profileRecorder) profilePeriod(ctx, periodCtx context.Context, name str
 	for offset, delay := time.Duration(0), firstProfileDelay; ctxtime.Sleep(periodCtx, delay) == nil; delay = profileInterval - cpuProfileDuration {
 		var requests sync.WaitGroup
 		for _, process := range []string{"node", "router"} {
-			for _, address := range p.monitorAddresses {
+			for _, machine := range p.machines {
 				requests.Go(func() {
-					p.fetchProfile(ctx, fmt.Sprintf("%s-at-%.0fs-%ss", name, (offset+firstProfileDelay).Seconds(), process), "http://"+address+"/profiles/"+process)
+					p.fetchProfile(ctx, fmt.Sprintf("%s-at-%.0fs-%ss", name, (offset+firstProfileDelay).Seconds(), process), machine, process)
 				})
 			}
 		}
@@ -50,11 +50,10 @@ func (p *profileRecorder) profilePeriod(ctx, periodCtx context.Context, name str
 }
 
 // fetchProfile skips a machine that has no such process, or does not answer.
-func (p *profileRecorder) fetchProfile(ctx context.Context, name, url string) {
+func (p *profileRecorder) fetchProfile(ctx context.Context, name string, machine machineSource, process string) {
 	ctx, cancel := context.WithTimeout(ctx, cpuProfileDuration+machineSampleTimeout)
 	defer cancel()
-	var encoded []byte
-	if fetchJSON(ctx, url, &encoded) == nil {
+	if encoded, err := machine.takeCPUProfile(ctx, process); err == nil {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.encoded[name] = append(p.encoded[name], encoded)

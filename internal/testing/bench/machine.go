@@ -71,6 +71,8 @@ type localMachine struct {
 	nodePIDs, routerPIDs []int
 	// cpus, if not empty, are the only logical CPUs that count.
 	cpus []int
+	// neighborCount other machines have the same CPUs, whose counters are divided equally.
+	neighborCount int
 	// probeDirectory is on the disk whose syncs are timed.
 	probeDirectory string
 	// dataDirectory and metricsAddress, if set, are those of the machine's only node.
@@ -120,6 +122,9 @@ func (m localMachine) readSystemCounters(sample *machineSample) error {
 			sample.Counters[usageStolen] += cpu.Steal
 			sample.Counters[usageIdle] += cpu.Idle + cpu.Iowait
 		}
+	}
+	for name := range sample.Counters {
+		sample.Counters[name] /= float64(1 + m.neighborCount)
 	}
 	memory, memoryErr := system.Meminfo()
 	if memory.AnonPagesBytes != nil {

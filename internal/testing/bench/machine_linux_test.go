@@ -17,13 +17,13 @@ func TestMonitorReportsTheProcessOfAPIDFile(t *testing.T) {
 	monitor := &MachineMonitor{NodePIDPath: filepath.Join(t.TempDir(), "node.pid"), ProbeDirectory: t.TempDir()}
 	server := httptest.NewServer(monitor.NewHandler())
 	defer server.Close()
-	sample, err := fetchMachineSample(t.Context(), server.Listener.Addr().String())
+	sample, err := remoteMonitor(server.Listener.Addr().String()).takeSample(t.Context())
 	require.NoError(t, err)
 	require.Zero(t, sample.ProcessCount)
 	require.NotContains(t, sample.Counters, usageNodes)
 
 	require.NoError(t, os.WriteFile(monitor.NodePIDPath, []byte(strconv.Itoa(os.Getpid())+"\n"), 0o600))
-	sample, err = fetchMachineSample(t.Context(), server.Listener.Addr().String())
+	sample, err = remoteMonitor(server.Listener.Addr().String()).takeSample(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, 1, sample.ProcessCount)
 	require.Contains(t, sample.Counters, usageNodes)

@@ -97,11 +97,11 @@ func computeFigures(samples []recordedSample, isSelected intervalFilter) (figure
 	return figures, len(syncs) > 0
 }
 
-// recordedMachine is the state of one machine. The mutex of its machineRecorder guards the fields after takeSample.
+// recordedMachine is the state of one machine. The mutex of its machineRecorder guards the fields after name.
 type recordedMachine struct {
-	name       string
-	takeSample func(context.Context) (*machineSample, error)
-	samples    []recordedSample
+	machineSource
+	name    string
+	samples []recordedSample
 	// freeDiskBytes is what builds may still use, as the node last reported it.
 	freeDiskBytes *float64
 }
@@ -120,15 +120,21 @@ type machineRecorder struct {
 	timeline *json.Encoder
 }
 
-// startMachineRecorder samples the machines of Config.MonitorAddresses, and the processes of local unless it is nil. timeline may be nil.
-func (e *environment) startMachineRecorder(local *resourceMonitor, timeline *json.Encoder) *machineRecorder {
+// startMachineRecorder samples the machines of Config.MonitorAddresses. If separatesNodes, each node of a local cluster is a
+// machine too, and otherwise all processes of local are one, unless it is nil. timeline may be nil.
+func (e *environment) startMachineRecorder(local *resourceMonitor, separatesNodes bool, timeline *json.Encoder) *machineRecorder {
 	r, interval := &machineRecorder{timeline: timeline}, monitorSampleInterval
-	if local != nil {
+	if separatesNodes && e.cluster != nil {
+		for index, node := range e.cluster.Nodes[:e.config.Profile.NodeCount] {
+			r.addMachine(node.Name, e.newLocalMonitor(index))
+		}
+	} else if local != nil {
 		interval = localSampleInterval
-		r.addMachine(localMachineName, localMachine{nodePIDs: local.nodePIDs, routerPIDs: local.routerPIDs, cpus: e.cores.clusterCPUs, probeDirectory: e.directory}.takeSample)
+		r.addMachine(localMachineName, &localMonitor{MachineMonitor: new(MachineMonitor),
+			machine: localMachine{nodePIDs: local.nodePIDs, routerPIDs: local.routerPIDs, cpus: e.cores.clusterCPUs, probeDirectory: e.directory}})
 	}
 	for _, address := range e.config.MonitorAddresses {
-		r.addMachine(address, func(ctx context.Context) (*machineSample, error) { return fetchMachineSample(ctx, address) })
+		r.addMachine(getHost(address), remoteMonitor(address))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
@@ -144,8 +150,8 @@ func (e *environment) startMachineRecorder(local *resourceMonitor, timeline *jso
 	return r
 }
 
-func (r *machineRecorder) addMachine(name string, takeSample func(context.Context) (*machineSample, error)) {
-	r.machines = append(r.machines, &recordedMachine{name: name, takeSample: takeSample})
+func (r *machineRecorder) addMachine(name string, source machineSource) {
+	r.machines = append(r.machines, &recordedMachine{machineSource: source, name: name})
 }
 
 // keepMachineSampled reports the first of a series of failures, and continues, because a run may outlast a machine.

@@ -85,3 +85,13 @@ func formatServingCores(phases []MachinePhase, coreCount int) string {
 	}
 	return fmt.Sprintf("Cores for the live load, of %d: %s\n", coreCount, strings.Join(parts, ", "))
 }
+
+// formatSearchBalances returns "" unless the nodes were sampled separately.
+func formatSearchBalances(phases []MachinePhase) (text string) {
+	for _, phase := range phases {
+		if row := phase.formatSearchBalance(); row != "" {
+			text = cmp.Or(text, "Seconds in searches a second\t"+searchBalanceHeader+"\n") + phase.Name + "\t" + row + "\n"
+		}
+	}
+	return text
+}

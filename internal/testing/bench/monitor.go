@@ -86,16 +86,10 @@ func serveResult[Result any](getResult func(context.Context) (Result, error)) ht
 func (m *MachineMonitor) NewHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", serveResult(m.takeSample))
-	mux.Handle("GET /warnings", serveResult(func(context.Context) ([]Warning, error) {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		return readWarnings(m.LogPaths)
-	}))
-	for process, address := range map[string]string{"node": m.NodeProfileAddress, "router": m.RouterProfileAddress} {
-		if address != "" {
-			mux.Handle("GET /profiles/"+process, serveResult(func(ctx context.Context) ([]byte, error) { return fetchCPUProfile(ctx, address) }))
-		}
-	}
+	mux.Handle("GET /warnings", serveResult(m.listWarnings))
+	mux.HandleFunc("GET /profiles/{process}", func(w http.ResponseWriter, request *http.Request) {
+		serveResult(func(ctx context.Context) ([]byte, error) { return m.takeCPUProfile(ctx, request.PathValue("process")) })(w, request)
+	})
 	mux.HandleFunc("GET /echo", func(w http.ResponseWriter, _ *http.Request) {
 		if connection, buffer, err := http.NewResponseController(w).Hijack(); err == nil {
 			_, _ = io.Copy(connection, buffer.Reader) // The peer connects again after an error.
@@ -105,13 +99,18 @@ func (m *MachineMonitor) NewHandler() http.Handler {
 	return mux
 }
 
-func fetchCPUProfile(ctx context.Context, address string) ([]byte, error) {
+func (m *MachineMonitor) takeCPUProfile(ctx context.Context, process string) ([]byte, error) {
+	address := map[string]string{"node": m.NodeProfileAddress, "router": m.RouterProfileAddress}[process]
+	if address == "" {
+		return nil, fmt.Errorf("the monitor has no pprof address of a process %q", process)
+	}
 	return fetchURL(ctx, fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", address, cpuProfileDuration.Seconds()))
 }
 
-func fetchMachineSample(ctx context.Context, address string) (*machineSample, error) {
-	sample := new(machineSample)
-	return sample, fetchJSON(ctx, "http://"+address, sample)
+func (m *MachineMonitor) listWarnings(context.Context) ([]Warning, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return readWarnings(m.LogPaths)
 }
 
 // ProbePeer times round trips to PeerAddress, if that is set, and returns when ctx ends.

@@ -44,7 +44,7 @@ func RunRebuild(ctx context.Context, config Config) (*Result, error) {
 	err = runPinned(ctx, config, cores, func(ctx context.Context, e *environment) error {
 		run := &rebuildRun{environment: e, result: result, monitor: e.startResourceMonitor()}
 		defer run.monitor.stop()
-		run.machines = e.startMachineRecorder(run.monitor, nil)
+		run.machines = e.startMachineRecorder(run.monitor, config.Profile.hasOwnCores(), nil)
 		defer run.machines.stopSampling()
 		err := run.measureRebuild(ctx)
 		if err != nil && result.ReplicaCount > 0 && e.workload != nil {

@@ -50,7 +50,7 @@ func (r *scriptRun) runJob(ctx context.Context, step scriptStep) error {
 	}
 	lateEnds := map[string]history.Time{}
 	for address, instant := range run.lastUnhealthyTimes {
-		lateEnds[getHost(address)] = r.convertTime(instant)
+		lateEnds[address] = r.convertTime(instant)
 	}
 	recorder.addTransfer(name, "generation ", periods[workload.PhaseBuild].Start, end, lateEnds)
 	if run.mayLackMachine() {

@@ -20,7 +20,7 @@ func (r *Result) WriteText(w io.Writer) error {
 		return err
 	}
 	sections := []string{r.formatPhases(), r.Tail.FormatTables(), r.formatSetup(), r.formatResources(),
-		formatLiveHeap(r.LiveHeapBytes, r.Profile.DocumentCount*r.ReplicaCount), formatMachines(r.Machines), formatGuards(r.Guards), r.formatRates()}
+		formatLiveHeap(r.LiveHeapBytes, r.Profile.DocumentCount*r.ReplicaCount), formatMachines(r.Machines), formatSearchBalances(r.Machines), formatGuards(r.Guards), r.formatRates()}
 	sections = slices.DeleteFunc(sections, func(section string) bool { return section == "" })
 	return writeTables(w, "\n"+strings.Join(sections, "\n"))
 }
