@@ -156,7 +156,7 @@ func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, ru
 	flags := command.Flags()
 	flags.StringVar(&f.profileName, "profile", defaultProfile,
 		"small (20,000 documents, 3 nodes, 4 cores), serving (100,000, 3 nodes, 12 cores), standard (1.5 million, 6 nodes, 24 cores), "+
-			"uneven (750,000, 12 nodes of which 2 are slow, 24 cores), hot (the same without slow nodes, in 20 organizations), "+
+			"uneven (750,000, 12 nodes of which 2 are slow, 24 cores), hot (the same without slow nodes, in 20 organizations, under 2.5 times the load), "+
 			"wide (50 million short ones, 24 nodes, 300 routers), "+
 			"or for an existing cluster medium (3 million), quarter (12.5 million) or large (50 million)")
 	flags.BoolVar(&f.overrides.OmitsStalls, "no-stalls", false, "run the profile uneven without slow machines, as its baseline")

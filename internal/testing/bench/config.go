@@ -68,9 +68,9 @@ var profiles = []Profile{
 	{Name: "uneven", DocumentCount: 750_000, OrgCount: 200, NodeCount: 12, RouterCount: 12, CoreCount: 24, QueryLatencyTarget: networkQueryLatencyTarget,
 		IsUneven: true, RoundTripTime: 2 * time.Millisecond,
 		LargestOrgPartitionCount: 8, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
-	// A node cannot serve a whole partition of the largest organization here, but a third of it.
+	// The load takes about half of all cores, and exceeds a node that gets all searches of one of the largest organization's partitions.
 	{Name: "hot", DocumentCount: 750_000, OrgCount: 20, NodeCount: 12, RouterCount: 12, CoreCount: 24, QueryLatencyTarget: networkQueryLatencyTarget,
-		PinsPairs: true, RoundTripTime: 2 * time.Millisecond,
+		PinsPairs: true, TrafficCoreCount: 60, RoundTripTime: 2 * time.Millisecond,
 		LargestOrgPartitionCount: 2, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
 	// The load generator needs more cores than the cluster to saturate it.
 	{Name: "serving", DocumentCount: 100_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 12,

@@ -313,7 +313,7 @@ func (r *scriptRun) executeOperation(ctx context.Context, step scriptStep) error
 		return r.runJob(ctx, step)
 	}
 	if step.kind == stepServe {
-		r.replaceTraffic(max(1, int(math.Round(step.share*float64(r.result.Profile.CoreCount)))))
+		r.replaceTraffic(max(1, int(math.Round(step.share*float64(cmp.Or(r.result.Profile.TrafficCoreCount, r.result.Profile.CoreCount))))))
 	}
 	r.workload.MarkPhase(step.line)
 	r.breakdown.beginPeriod(step.line, r.getTrafficCoreCount(), step.kind == stepServe || step.kind == StepBuild)
