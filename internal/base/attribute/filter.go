@@ -41,6 +41,8 @@ type condition struct {
 	bounds []bound
 	// hasDateBound excludes strings such as "unknown", which are bytewise above every date.
 	hasDateBound bool
+	// hasTextBound excludes timestamps, which are all bytewise below a bound such as "yesterday".
+	hasTextBound bool
 	// exists, unless nil, says whether some element must be other than null.
 	exists *bool
 	// negated, unless nil, must not hold.
@@ -101,9 +103,27 @@ func (f *Filter) resolveBounds(c *condition, now time.Time) (err error) {
 			}
 			c.bounds[i].value = normalizeScalar(bound.value, new(instantBuffer))
 			c.hasDateBound = c.hasDateBound || startsWithDate(bound.value)
+			c.hasTextBound = c.hasTextBound || bound.value[0] == tagString && !timestampStartPattern.Match(bound.value[1:])
 		}
 	}
 	return nil
+}
+
+// UseVersion2Bounds makes every bound of f, which may be nil, apply to timestamps, as at cluster version 2. It must precede every other use of f.
+func (f *Filter) UseVersion2Bounds() {
+	if f == nil {
+		return
+	}
+	for i := range f.conditions {
+		for c := &f.conditions[i]; c != nil; c = c.negated {
+			c.hasTextBound = false
+		}
+	}
+	for _, group := range f.groups {
+		for _, member := range group.members {
+			member.UseVersion2Bounds()
+		}
+	}
 }
 
 func (c *condition) readValue(decoder *jsontext.Decoder, field, name string, allowsNot bool) error {
@@ -227,5 +247,6 @@ func (c *condition) isWithinBounds(scalar []byte) bool {
 			return false
 		}
 	}
-	return areComparable(scalar, c.bounds[0].value) && (!c.hasDateBound || startsWithYear(scalar))
+	return areComparable(scalar, c.bounds[0].value) && (!c.hasDateBound || startsWithYear(scalar)) &&
+		(!c.hasTextBound || !isNormalizedTimestamp(scalar[1:]))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -116,7 +117,21 @@ func startsWithYear(scalar []byte) bool {
 	return len(scalar) > 4 && scalar[0] == tagString && max(scalar[1]-'0', scalar[2]-'0', scalar[3]-'0', scalar[4]-'0') <= 9
 }
 
+// IsTime reports whether text is a valid date or timestamp, or is meant as a relative time.
+func IsTime(text string) bool {
+	normalized := normalizeScalar(append([]byte{tagString}, text...), new(instantBuffer))[1:]
+	if !isNormalizedTimestamp(normalized) {
+		return relativePrefixPattern.MatchString(text)
+	}
+	// The seconds are not parsed, since they can be those of a leap second.
+	const layout = "2006-01-02T15:04"
+	_, err := time.Parse(layout[:min(len(text), len(layout))], text[:dateBytes]+strings.NewReplacer(" ", "T", "t", "T").Replace(text[dateBytes:min(len(text), len(layout))]))
+	return err == nil
+}
+
 var (
+	// timestampStartPattern matches a year, a month, and whatever starts with a date.
+	timestampStartPattern = regexp.MustCompile(`^\d{4}($|-($|\d\d($|-($|\d\d))))`)
 	// relativePrefixPattern matches the strings that are meant as a relative time, and relativePattern the valid ones.
 	relativePrefixPattern = regexp.MustCompile(`^\s*(?i:now)\s*($|[+/−\p{Pd}]|\d+[smhdwMy]$)`)
 	relativePattern       = regexp.MustCompile(`^now(?:([-+]\d{1,9})([smhdwMy]))?$`)

@@ -24,6 +24,8 @@ const (
 	valueSeparators = ",;"
 	// afterLastDay is above every timestamp. The first day of the year 10000 would be below them, since filters compare bytes.
 	afterLastDay = "9999-12-32"
+	// A bound from minYear to maxYear is both a number and a year.
+	minYear, maxYear = 1900, 2199
 )
 
 var (
@@ -141,8 +143,10 @@ func buildAttributeFilter(name string, value any, isNegated bool) map[string]any
 
 // buildFilter returns the filter of e, whose leaves are all conditions, or its negation. The alternative values of one attribute
 // become one list, as do its excluded ones, since a filter has few members.
-func (e *expression) buildFilter(isNegated bool) any {
-	if isNegated = isNegated != e.isNegated; e.operator == noOperator {
+func (q *Query) buildFilter(e *expression, isNegated bool) any {
+	if isNegated = isNegated != e.isNegated; e.operator == noOperator && e.item.condition.operator != "" && !q.isVersion2 {
+		return q.buildBoundFilter(e.item.condition, isNegated)
+	} else if e.operator == noOperator {
 		return buildAttributeFilter(e.item.condition.name, e.item.condition.buildValue(), isNegated)
 	}
 	matchesAny := (e.operator == orOperator) != isNegated
@@ -152,13 +156,40 @@ func (e *expression) buildFilter(isNegated bool) any {
 		if values := operand.listValues(isNegated == matchesAny); values != nil {
 			valuesByName[operand.item.condition.name] = append(valuesByName[operand.item.condition.name], values...)
 		} else {
-			members = append(members, operand.buildFilter(isNegated))
+			members = append(members, q.buildFilter(operand, isNegated))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(valuesByName)) {
 		members = append(members, buildAttributeFilter(name, valuesByName[name], !matchesAny))
 	}
 	return joinMembers(members, matchesAny)
+}
+
+// buildBoundFilter is buildFilter for a condition with an operator. A month or a year stands for all its days, and a year also for its number.
+func (q *Query) buildBoundFilter(c *attributeCondition, isNegated bool) any {
+	plain, literal := buildAttributeFilter(c.name, c.buildValue(), isNegated), jsontext.Value(c.value)
+	start, err := time.Parse("2006-01"[:min(len(c.value), len("2006-01"))], c.value)
+	isYear := len(c.value) == len("2006") && err == nil && start.Year() >= minYear && start.Year() <= maxYear
+	isMonth := len(c.value) == len("2006-01") && err == nil && start.Year() > 0
+	if c.isQuoted || !isYear && !isMonth {
+		if !c.isQuoted && !attribute.IsTime(c.value) && (literal.Kind() != '0' || !literal.IsValid()) {
+			q.Err = apierror.New(apierror.InvalidRequest, "query has the bound %.80q for the attribute %.80q, expected a number, a date such as 2022-01-31, "+
+				"a time such as now-7d, or a text in quotes", c.value, c.name)
+		}
+		return plain
+	}
+	lastMonth := start.AddDate(0, -1, 0)
+	if c.operator == ">" || c.operator == "<=" {
+		if lastMonth = start; isYear {
+			lastMonth = start.AddDate(0, 11, 0)
+		}
+	}
+	// Day 32 is above the timestamps of its month, and below the text of the next month or year.
+	period := buildAttributeFilter(c.name, map[string]any{boundNames[c.operator]: lastMonth.Format("2006-01") + "-32"}, isNegated)
+	if isMonth {
+		return period
+	}
+	return joinMembers([]any{plain, period}, !isNegated)
 }
 
 func joinMembers(members []any, matchesAny bool) any {
@@ -187,7 +218,7 @@ func (q *Query) extractConditions(e *expression) *expression {
 	case condition == nil:
 		return e
 	case !hasText:
-		q.conditions = append(q.conditions, e.buildFilter(false))
+		q.conditions = append(q.conditions, q.buildFilter(e, false))
 		return nil
 	case e.isNegated || e.operator == orOperator:
 		q.Err = apierror.New(apierror.InvalidRequest, "query has the attribute %.80q in an OR or a negated group with words: "+
@@ -207,6 +238,14 @@ func (q *Query) extractConditions(e *expression) *expression {
 // ParseFilter returns a filter that requires both filterJSON, which is valid or empty, and the conditions of q. Each has the limits
 // of a filter to itself. The result is nil if there is neither. It returns an *apierror.Error if q has no meaning.
 func (q *Query) ParseFilter(filterJSON []byte, now time.Time) (*attribute.Filter, error) {
+	filter, err := q.joinFilter(filterJSON, now)
+	if q.isVersion2 {
+		filter.UseVersion2Bounds()
+	}
+	return filter, err
+}
+
+func (q *Query) joinFilter(filterJSON []byte, now time.Time) (*attribute.Filter, error) {
 	filter, err := attribute.ParseFilter(filterJSON, now)
 	if err := cmp.Or(q.Err, err); err != nil || len(q.conditions) == 0 {
 		return filter, err

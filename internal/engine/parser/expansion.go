@@ -98,6 +98,7 @@ func parseRequest(scheme *analysis.Scheme, request *pb.SearchRequest, x expander
 		x.fixed.RenewsSynonyms = false
 	}
 	q := &Query{Plan: &queryplan.Plan{Scheme: scheme}, text: request.Query, expander: x, correctsTypos: request.CorrectsTypos}
+	q.isVersion2 = request.QueryVersion == 2
 	q.compileText(request.IsPlain, request.MatchAny)
 	q.RequireWords(int(request.MinMatchingWords))
 	return q

@@ -17,8 +17,10 @@ type Query struct {
 	text          string
 	expander      expander
 	// conditions are the filters of the items that test attributes.
-	conditions       []any
-	correctsTypos    bool
+	conditions    []any
+	correctsTypos bool
+	// isVersion2 selects the bounds and the lookup by ID of cluster version 2.
+	isVersion2       bool
 	correctableWords []*pb.Correction
 }
 
@@ -35,6 +37,7 @@ func (q *Query) compileText(isPlain, matchAny bool) {
 		q.RecencyTime = cmp.Or(x.fixed, x.recorded).RecencyTime
 	}
 	items := splitQuery(q.text, isPlain, &q.expander)
+	idText := q.removeConditions(items)
 	if corrections := q.expander.fixed.GetCorrections(); len(corrections) > 0 {
 		items = substituteSuggestions(items, corrections)
 	}
@@ -55,7 +58,7 @@ func (q *Query) compileText(isPlain, matchAny bool) {
 	q.MatchesUnscored = canMatch && !slices.ContainsFunc(q.Clauses, func(c queryplan.Clause) bool { return needsScoredTerm(&c, true) })
 	q.classifyClauses()
 	q.markRepeatedSequences()
-	q.DocumentID = q.findDocumentID()
+	q.DocumentID = q.findDocumentID(idText)
 }
 
 // addLeaves adds the terms and prefixes of root to q, the scored ones first.

@@ -55,3 +55,27 @@ func TestOnlyReadableDocumentsMakeANameACondition(t *testing.T) {
 		checkConditions("text")
 	}
 }
+
+func TestConditionsApplyToAnIDAndToDates(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 1, PartitionCount: 3, SplitOrgs: map[string]int{"split": 2}})
+	for _, org := range []string{"whole", "split"} {
+		for id, ticket := range map[string]client.Document{
+			"48213": {Body: "VPN", Attributes: client.Attributes{"status": "open", "updated": "2099-01-01T00:00:00Z"}},
+			"7":     {Body: "See 48213", Attributes: client.Attributes{"status": "closed", "updated": "2020-12-31"}},
+		} {
+			ticket.Version, ticket.ACL = 1, &client.ACL{Version: 1, Allow: []string{"everyone"}}
+			require.NoError(t, discardResult(f.api.PutDocument(f.ctx, org, id, ticket)))
+		}
+		for query, expectedIDs := range map[string][]string{
+			"48213 status:open": {"48213"}, "48213 status:closed": {"7"}, "status:* #48213": {"48213", "7"}, "updated>=2021": {"48213"}, "updated<=2020": {"7"},
+		} {
+			var ids []string
+			for _, hit := range searchUntilFresh(f, org, client.SearchRequest{Query: query}).Hits {
+				ids = append(ids, hit.ID)
+			}
+			assert.Equal(t, expectedIDs, ids, "%s: %s", org, query)
+		}
+		_, err := f.api.Search(f.ctx, org, client.SearchRequest{Query: "updated<yesterday", User: "ann"})
+		require.True(t, client.HasCode(err, client.CodeInvalidRequest), "%v", err)
+	}
+}

@@ -77,6 +77,8 @@ func (l *matchList) countRanges(facet *pb.RangeFacet) (*pb.RangeCounts, error) {
 		filter, err := attribute.ParseFilter(encoded, time.UnixMilli(l.Request.FilterTime))
 		if err != nil {
 			return nil, err
+		} else if l.Request.QueryVersion == 2 {
+			filter.UseVersion2Bounds()
 		}
 		l.matches.CopyFull(selected)
 		filter.RetainMatches(selected, l.retainByCondition)

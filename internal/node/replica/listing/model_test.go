@@ -152,7 +152,7 @@ func convertRequest(t testing.TB, request *api.SearchRequest) *pb.SearchRequest 
 	}
 	converted := &pb.SearchRequest{
 		Query: request.Query, Limit: uint32(request.Limit), Filter: encodeJSON(request.Filter), CountTotal: request.Total, Facets: request.Facets,
-		GroupBy: request.GroupBy, Statistics: &pb.Statistics{}, QueryVersion: 2,
+		GroupBy: request.GroupBy, Statistics: &pb.Statistics{}, QueryVersion: 3,
 	}
 	if request.Sort != nil {
 		converted.Sort = &pb.Sort{Attribute: request.Sort.Attribute, Descending: request.Sort.Order == api.OrderDescending}

@@ -124,6 +124,12 @@ func compareToBound(value, bound *scalar) (order int, isComparable bool) {
 	if value.class == bound.class && bound.class != textClass {
 		return compareScalars(value, bound), true
 	}
+	if value.class == timestampClass && bound.class == textClass && !periodPattern.MatchString(bound.text) {
+		return 0, false
+	}
 	return strings.Compare(value.text, bound.text),
 		min(value.class, bound.class) >= timestampClass && (bound.class == textClass || yearPattern.MatchString(value.text))
 }
+
+// periodPattern matches the bounds other than timestamps that apply to timestamps.
+var periodPattern = regexp.MustCompile(`^\d{4}(-\d\d)?$`)
