@@ -62,6 +62,7 @@ are those of the commit and machine that an entry describes.
 | [The engine's worst cases](engine-gaps.md) | What fixed them, and what failed to lower the mean? |
 | [Analysis in sections](analysis-sections.md) | How is a large text indexed in bounded memory, with the same terms? |
 | [Query rules](query-rules.md) | How do typos, synonyms and conditions agree, also during an upgrade? |
+| [Text filters](text-filters.md) | How are words found across line breaks, color codes and ruby annotations? |
 | [Limits of analysis](analysis-limits.md) | Which reports about prefixes and HTML need no change? |
 | [Leads in search](search-leads.md) | What became of three suspected defects? |
 

@@ -24,7 +24,7 @@ func TestSchemeFormsAreEquivalent(t *testing.T) {
 		printed,
 		"\ufeff" + strings.ReplaceAll(printed, "\n", "\r\n"),
 		"\ufeff" + strings.ReplaceAll(string(expected.EncodeJSON()), "{", "{\n\t"),
-		"# A comment\npreset: multilingual\nanalyzer: {filters: [keep_emoji, join_words, number_variants, transliterate_umlauts, " +
+		"# A comment\npreset: multilingual\nanalyzer: {filters: [join_lines, strip_ansi, strip_ruby, keep_emoji, join_words, number_variants, transliterate_umlauts, " +
 			"english_compounds, identifier_parts, fold_unicode, keep_unstemmed, stem_english]}",
 	} {
 		if actual, err := loadScheme("-", strings.NewReader(text)); err != nil || !bytes.Equal(actual.EncodeJSON(), expected.EncodeJSON()) {

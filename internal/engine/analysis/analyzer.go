@@ -39,11 +39,12 @@ var windowPadding = slices.Repeat([]byte{' '}, 2*blockBytes)
 // It cuts text into pieces, runs the tokenizer and the filters once per distinct piece, and caches the tokens.
 // It is not safe for concurrent use.
 type Analyzer struct {
-	scheme     *Scheme
-	cutter     *pieceCutter
-	tokenize   tokenizer
-	filters    []filter // Without the final stemmers, which vocabulary runs.
-	vocabulary vocabulary
+	scheme      *Scheme
+	cutter      *pieceCutter
+	textFilters []textFilter
+	tokenize    tokenizer
+	filters     []filter // Without the final stemmers, which vocabulary runs.
+	vocabulary  vocabulary
 
 	runMode        runMode
 	plainWordMode  plainWordMode
@@ -54,8 +55,10 @@ type Analyzer struct {
 	pieces     keyTable
 	expansions []expansionEntry
 
-	scratch   scratchBuffers
-	visible   VisibleText
+	scratch scratchBuffers
+	visible VisibleText
+	// filtered has the result of each of textFilters.
+	filtered  [2]VisibleText
 	respeller fieldRespeller
 	section   sectionState
 	// reservePipeline, unless nil, is TermSelector.ReservePipeline. If it returns false, the rest of the text is skipped.
@@ -128,6 +131,8 @@ func NewAnalyzer(scheme *Scheme) *Analyzer {
 	return &Analyzer{
 		scheme:         scheme,
 		cutter:         newPieceCutter(scheme.Analyzer),
+		visible:        scheme.NewVisibleText(),
+		textFilters:    scheme.Analyzer.getTextFilters(),
 		tokenize:       scheme.getTokenizer(),
 		respeller:      fieldRespeller{respeller: respeller{rules: scheme.Analyzer.getRespellingRules()}},
 		filters:        chain[:firstStemmer],

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -90,6 +91,18 @@ func BenchmarkGeneratedText(b *testing.B) {
 			}
 			return append(text, "。"...)
 		}},
+		{"wrapped-cjk", func(text []byte) []byte {
+			for range 36 {
+				text = utf8.AppendRune(text, 0x4e00+rune(characters.Uint64()))
+			}
+			return append(text, "\r\n"...)
+		}},
+		{"prose", func(text []byte) []byte {
+			for range 10 {
+				text = append(strconv.AppendUint(append(text, 'w'), 1300+characters.Uint64(), 36), ' ')
+			}
+			return append(text, '\n')
+		}},
 		{"logs", func(text []byte) []byte {
 			return fmt.Appendf(text, "2026-03-01T10:%02d:%02d.%03dZ WARN [pool-%d] com.example.HttpClient request_id=%08x from 10.0.%d.%d timed out after %dms\n",
 				random.IntN(60), random.IntN(60), random.IntN(1000), random.IntN(16), random.Uint32(), random.IntN(256), random.IntN(256), random.IntN(30000))
@@ -103,7 +116,8 @@ func BenchmarkGeneratedText(b *testing.B) {
 					texts[i] = kind.appendLine(texts[i])
 				}
 			}
-			measureAnalyzer(b, mustParseScheme(b, BenchmarkSchemeJSON), texts, false)
+			b.Run("benchmark", func(b *testing.B) { measureAnalyzer(b, mustParseScheme(b, BenchmarkSchemeJSON), texts, false) })
+			b.Run("technical", func(b *testing.B) { measureAnalyzer(b, mustParseScheme(b, Presets[2].SchemeJSON), texts, false) })
 		})
 	}
 }

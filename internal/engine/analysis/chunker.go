@@ -15,10 +15,17 @@ type Chunk struct {
 
 // SplitChunks cuts tokens, the result of Analyze(text), into chunks.
 func (s *Scheme) SplitChunks(text []byte, tokens []Token) []Chunk {
-	if s.Analyzer.StripHTML && s.Chunker.Type == ChunkerParagraph {
-		var visible VisibleText
-		visible.Extract(text, document.Undeclared)
-		text, tokens = visible.Text, s.WithoutHTML().Analyze(visible.Text)
+	if chain := s.Analyzer.getTextFilters(); s.Chunker.Type == ChunkerParagraph && (s.Analyzer.StripHTML || chain != nil) {
+		if visible := s.NewVisibleText(); s.Analyzer.StripHTML {
+			visible.Extract(text, document.Undeclared)
+			text = visible.Text
+		}
+		for _, filter := range chain {
+			if filtered := new(VisibleText); filtered.applyFilter(filter, text) {
+				text = filtered.Text
+			}
+		}
+		tokens = s.analyzeFiltered(text, nil)
 	}
 	starts := make([]uint32, len(tokens))
 	for i, token := range tokens {

@@ -20,6 +20,9 @@ const (
 	filterTransliterateUmlauts = "transliterate_umlauts"
 	filterEnglishCompounds     = "english_compounds"
 	filterKeepEmoji            = "keep_emoji"
+	filterJoinLines            = "join_lines"
+	filterStripANSI            = "strip_ansi"
+	filterStripRuby            = "strip_ruby"
 )
 
 // A filter transforms p.tokens. Only tokens that touch in the text may affect each other: Analyzer depends on it.
@@ -44,7 +47,9 @@ func buildFilterTable() map[string]filter {
 		filterOptionalStopEnglish: {apply: func(*pipeline) {}}, // AnalyzeQuery implements it.
 	}
 	// These act outside the chain of filters.
-	for _, name := range []string{filterJoinWords, filterNumberVariants, filterTransliterateUmlauts, filterEnglishCompounds, filterKeepEmoji} {
+	for _, name := range []string{
+		filterJoinWords, filterNumberVariants, filterTransliterateUmlauts, filterEnglishCompounds, filterKeepEmoji, filterJoinLines, filterStripANSI, filterStripRuby,
+	} {
 		table[name] = filter{apply: func(*pipeline) {}}
 	}
 	for language, stem := range stemmers {

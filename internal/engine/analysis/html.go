@@ -3,6 +3,7 @@ package analysis
 import (
 	"bytes"
 	"math"
+	"slices"
 	"sort"
 
 	"golang.org/x/net/html"
@@ -16,19 +17,31 @@ type separator int
 
 const (
 	noSeparator separator = iota
+	spaceSeparator
+	// wrapSeparator is whitespace with a line break of the source.
+	wrapSeparator
 	wordSeparator
 	lineSeparator
 	paragraphSeparator
 )
 
-var separatorTexts = [...][]byte{wordSeparator: []byte(" "), lineSeparator: []byte("\n"), paragraphSeparator: []byte("\n\n")}
+var separatorTexts = [...][]byte{
+	spaceSeparator: []byte(" "), wrapSeparator: []byte(" "), wordSeparator: []byte(" "), lineSeparator: []byte("\n"), paragraphSeparator: []byte("\n\n"),
+}
 
-// VisibleText is the text that an HTML source displays, with the source offset of each byte.
+// VisibleText is the text that an HTML source displays, or that a text filter leaves, with the source offset of each byte.
+// The zero value reads HTML as a scheme without filters does.
 type VisibleText struct {
 	Text []byte
 	// runs tile Text in order.
-	runs    []textRun
-	pending separator
+	runs                   []textRun
+	pending                separator
+	joinsLines, stripsRuby bool
+}
+
+// NewVisibleText returns an empty text that reads HTML as s does.
+func (s *Scheme) NewVisibleText() VisibleText {
+	return VisibleText{joinsLines: slices.Contains(s.Analyzer.Filters, filterJoinLines), stripsRuby: slices.Contains(s.Analyzer.Filters, filterStripRuby)}
 }
 
 // textRun maps a range of Text to a range of the source: byte by byte if their lengths are equal,
@@ -62,13 +75,14 @@ func (v *VisibleText) Extract(source []byte, contentType document.ContentType) {
 // ExtractPrefix is Extract, but may stop once it has marginBytes of text from after sourceOffset.
 // The first finalLength bytes of Text are the same for any longer source that starts with this one.
 func (v *VisibleText) ExtractPrefix(source []byte, contentType document.ContentType, sourceOffset, marginBytes int) (finalLength int) {
-	*v = VisibleText{Text: v.Text[:0], runs: v.runs[:0]}
+	v.Text, v.runs, v.pending = v.Text[:0], v.runs[:0], noSeparator
 	scanner := markupScanner{source: source}
 	readToken := scanner.readToken
 	if contentType == document.HTML {
 		readToken = newHTMLReader(source)
 	}
 	templateDepth, requiredLength := 0, 0
+	var ruby rubyState
 	for start := 0; start < len(source) && len(v.Text)-requiredLength < marginBytes; {
 		kind, element, end := readToken(start)
 		switch {
@@ -77,6 +91,8 @@ func (v *VisibleText) ExtractPrefix(source []byte, contentType document.ContentT
 		case kind == markupEndTag && element == atom.Template:
 			templateDepth = max(templateDepth-1, 0)
 		case templateDepth > 0 || kind == markupComment:
+		case kind == markupNone && ruby.annotation != 0:
+		case kind != markupNone && v.stripsRuby && ruby.readTag(element, kind == markupEndTag):
 		case kind == markupNone && start > sourceOffset:
 			v.appendText(source[:end], start, marginBytes-(len(v.Text)-requiredLength))
 		case kind == markupNone:
@@ -163,9 +179,7 @@ func (v *VisibleText) appendText(source []byte, start, minBytes int) {
 				end++
 			}
 			// A blank line is kept, so that a body without markup keeps its paragraphs.
-			if v.addSeparator(wordSeparator); bytes.Count(source[start:end], []byte("\n")) > 1 {
-				v.addSeparator(paragraphSeparator)
-			}
+			v.addSeparator([...]separator{spaceSeparator, wrapSeparator, paragraphSeparator}[min(bytes.Count(source[start:end], []byte("\n")), 2)])
 		case source[start] == '&':
 			decoded, sourceLength := decodeReference(source[start:])
 			end = start + sourceLength
@@ -204,7 +218,8 @@ func decodeReference(source []byte) (decoded []byte, sourceLength int) {
 
 // appendWord appends the pending separator and text.
 func (v *VisibleText) appendWord(text []byte, sourceStart, sourceEnd int) {
-	if v.pending != noSeparator && len(v.runs) > 0 {
+	isJoined := v.pending == wrapSeparator && v.joinsLines && isInsideUnspacedText(v.Text, text)
+	if v.pending != noSeparator && len(v.runs) > 0 && !isJoined {
 		v.appendRun(separatorTexts[v.pending], v.runs[len(v.runs)-1].sourceEnd, uint32(sourceStart))
 	}
 	v.pending = noSeparator
@@ -265,16 +280,24 @@ func (m *sourceMapper) mapRange(start, end uint32) (sourceStart, sourceEnd uint3
 
 // mapLaterRange is mapRange without advancing m.
 func (m *sourceMapper) mapLaterRange(start, end uint32) (sourceStart, sourceEnd uint32) {
-	// A token can have any number of emoji as variants.
-	advanced := sourceMapper{m.runs[sort.Search(len(m.runs)-1, func(i int) bool { return m.runs[i].end > start }):]}
+	advanced := *m
+	if start >= m.runs[0].end {
+		// A token can have any number of emoji as variants.
+		advanced.runs = m.runs[sort.Search(len(m.runs)-1, func(i int) bool { return m.runs[i].end > start }):]
+	}
 	return advanced.mapRange(start, end)
 }
 
 // analyzeHTML is AnalyzeWithMarkers for a scheme with strip_html.
 func (s *Scheme) analyzeHTML(source []byte) []Token {
-	var visible VisibleText
+	visible := s.NewVisibleText()
 	visible.Extract(source, document.Undeclared)
-	tokens, mapper := s.WithoutHTML().AnalyzeWithMarkers(visible.Text), sourceMapper{visible.runs}
+	return visible.mapTokens(s.WithoutHTML().AnalyzeWithMarkers(visible.Text))
+}
+
+// mapTokens converts the offsets of tokens from those of Text to those of the source.
+func (v *VisibleText) mapTokens(tokens []Token) []Token {
+	mapper := sourceMapper{v.runs}
 	for i, token := range tokens {
 		start, end := mapper.mapRange(uint32(token.Start), uint32(token.End))
 		tokens[i].Start, tokens[i].End = int(start), int(end)
@@ -294,19 +317,34 @@ func (a *Analyzer) AnalyzeContent(source []byte, contentType document.ContentTyp
 // analyzeVisibleText passes the visible text of source to analyze, and converts the offsets of field to those of source.
 func (a *Analyzer) analyzeVisibleText(source []byte, contentType document.ContentType, field *Field, analyze func([]byte, *Field)) {
 	if !a.scheme.HasMarkup(contentType) {
-		analyze(source, field)
+		a.analyzeFiltered(source, 0, field, analyze)
 		return
 	}
 	a.visible.Extract(source, contentType)
-	analyze(a.visible.Text, field)
-	mapper, variants := sourceMapper{a.visible.runs}, field.Variants
+	a.analyzeFiltered(a.visible.Text, 0, field, analyze)
+	a.visible.mapField(field, len(source))
+}
+
+// mapField is mapTokens for field. It then releases the buffers of v if the source is long.
+func (v *VisibleText) mapField(field *Field, sourceBytes int) {
+	mapper, variants := sourceMapper{v.runs}, field.Variants
+	// Most ranges end by linearEnd, within the current run, and only move by shift.
+	var linearEnd, shift uint32
 	for i, start := range field.Starts {
-		field.Starts[i], field.Ends[i] = mapper.mapRange(start, field.Ends[i])
+		if end := field.Ends[i]; end <= linearEnd {
+			field.Starts[i], field.Ends[i] = start+shift, end+shift
+		} else if field.Starts[i], field.Ends[i] = mapper.mapRange(start, end); mapper.runs[0].isLinear() {
+			linearEnd, shift = mapper.runs[0].end, mapper.runs[0].sourceStart-mapper.runs[0].start
+		}
 		for ; len(variants) > 0 && int(variants[0].TokenIndex) == i; variants = variants[1:] {
-			variants[0].Start, variants[0].End = mapper.mapLaterRange(variants[0].Start, variants[0].End)
+			if variant := &variants[0]; variant.End <= linearEnd {
+				variant.Start, variant.End = variant.Start+shift, variant.End+shift
+			} else {
+				variant.Start, variant.End = mapper.mapLaterRange(variant.Start, variant.End)
+			}
 		}
 	}
-	if len(source) > maxRetainedHTMLBytes {
-		a.visible = VisibleText{}
+	if sourceBytes > maxRetainedHTMLBytes {
+		v.Text, v.runs = nil, nil
 	}
 }

@@ -27,7 +27,7 @@ const (
 // getPlainWordMode takes the filters before the final stemmers and their keep_unstemmed.
 func getPlainWordMode(names []string) (mode plainWordMode) {
 	const keepsPlainWords = "fold_accents split_identifiers identifier_parts cjk_bigrams optional_stop_english " +
-		"keep_emoji join_words number_variants transliterate_umlauts english_compounds"
+		"keep_emoji join_words number_variants transliterate_umlauts english_compounds join_lines strip_ansi strip_ruby"
 	for _, name := range names {
 		if name == "lowercase" || name == filterFoldUnicode {
 			mode = plainWordsInLowerCase

@@ -36,9 +36,7 @@ func (s *Scheme) AnalyzeWithMarkers(text []byte) []Token {
 	if s.Analyzer.StripHTML {
 		return s.analyzeHTML(text)
 	}
-	tokens := s.analyzeTokens(text)
-	s.addRespellings(text, tokens)
-	return tokens
+	return s.analyzeFiltered(text, s.Analyzer.getTextFilters())
 }
 
 // analyzeTokens is AnalyzeWithMarkers for plain text, without respellings.

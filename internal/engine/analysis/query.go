@@ -53,7 +53,7 @@ func (s *Scheme) AnalyzeQuery(text string, isPrefix bool) QueryText {
 	if len(text) <= maxPooledTextBytes {
 		defer queryPipelines.Put(a.pipeline)
 	}
-	text = a.removeEmoji(text)
+	text = a.removeEmoji(s.stripControlSequences(text))
 	a.addAlternative(a.analyzeSequence(text, isPrefix))
 	a.findUnstemmed()
 	a.addRespellings(text)

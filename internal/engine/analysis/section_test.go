@@ -52,7 +52,9 @@ func TestSectionsHaveTheAnalysisOfTheWholeText(t *testing.T) {
 		var expected, actual Field
 		whole, sectioned := NewAnalyzer(scheme), NewAnalyzer(scheme)
 		whole.AnalyzeContent(text, document.PlainText, &expected)
-		require.NoError(t, sectioned.selectOccurrences(text, &actual, selector, sectionSize{1 + random.IntN(300), 100}))
+		sectioned.analyzeVisibleText(text, document.PlainText, &actual, func(text []byte, field *Field) {
+			require.NoError(t, sectioned.selectOccurrences(text, field, selector, sectionSize{1 + random.IntN(300), 100}))
+		})
 		isEqual := slices.Equal(expected.Starts, actual.Starts) && slices.Equal(expected.Ends, actual.Ends) && slices.Equal(expected.Positions, actual.Positions) &&
 			slices.Equal(expected.Chunks, actual.Chunks) && slices.Equal(listOccurrences(whole, &expected, isSelected), listOccurrences(sectioned, &actual, isSelected))
 		require.True(t, isEqual, "text %d under %v: %+.300q", i, scheme.Analyzer, text)

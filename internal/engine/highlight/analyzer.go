@@ -93,7 +93,11 @@ func (h *Highlighter) buildSourcePrefixes() [][]byte {
 		}
 		terms[i], _ = foldCase(nil, prefix)
 	}
-	return append(terms, h.Scheme.GetASCIIJoiners()...)
+	for _, joiner := range h.Scheme.GetASCIIJoiners() {
+		joiner, _ = foldCase(nil, joiner)
+		terms = append(terms, joiner)
+	}
+	return terms
 }
 
 // Each has the same value in all its bytes.
@@ -129,6 +133,10 @@ func (a *textAnalyzer) selectWords(text []byte, prefixes [][]byte) []byte {
 		}
 		for end = offset + 1; end < len(text) && !isWhitespace(text[end]); {
 			end++
+		}
+		// A line break before another word outside ASCII can be inside a word.
+		if rest := bytes.TrimLeft(text[end:], " \t\r\n"); len(rest) > 0 && rest[0] >= utf8.RuneSelf {
+			copy(selected[end:], text[end:len(text)-len(rest)])
 		}
 		copy(selected[start:end], text[start:end])
 		selectedEnd = max(selectedEnd, end)

@@ -39,7 +39,7 @@ func (b *PassageBuilder) BuildPassages(
 ) ([]*pb.Passage, error) {
 	a := b.highlighter.acquireAnalyzer(budget)
 	defer a.release()
-	var visible analysis.VisibleText
+	visible := b.highlighter.Scheme.NewVisibleText()
 	hasMarkup := b.highlighter.Scheme.HasMarkup(contentType)
 	if hasMarkup {
 		visible.Extract(body, contentType)

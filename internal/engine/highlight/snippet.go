@@ -78,7 +78,7 @@ func (h *Highlighter) BuildSnippet(hit MatchedBody, readBody BodyReader, budget 
 // buildSnippetSource takes the body from excerptStart on. Unless isWhole, the result ends with the excerpt range of hit.
 func (h *Highlighter) buildSnippetSource(hit MatchedBody, excerpt []byte, excerptStart int, isWhole bool) snippetSource {
 	if h.Scheme.HasMarkup(hit.ContentType) {
-		hit, excerpt = extractVisibleText(hit, excerpt, isWhole)
+		hit, excerpt = h.extractVisibleText(hit, excerpt, isWhole)
 	}
 	source := snippetSource{text: excerpt, hasTextBefore: excerptStart > 0}
 	source.target = byteRange{min(int(hit.ChunkStart)-excerptStart, len(excerpt)), min(int(hit.ChunkEnd)-excerptStart, len(excerpt))}

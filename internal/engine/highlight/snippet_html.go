@@ -1,10 +1,6 @@
 package highlight
 
-import (
-	"math"
-
-	"github.com/genswitch/genswitch/internal/engine/analysis"
-)
+import "math"
 
 // markupMarginBytes of source usually hold the visible text that follows a match in its snippet.
 const markupMarginBytes = 32 << 10
@@ -23,15 +19,15 @@ func (h *Highlighter) NeedsWholeBody(hit MatchedBody, excerpt []byte) bool {
 	if _, end := h.GetSourceRange(hit); !h.Scheme.HasMarkup(hit.ContentType) || len(excerpt) < end {
 		return false
 	}
-	var visible analysis.VisibleText
+	visible := h.Scheme.NewVisibleText()
 	finalLength := visible.ExtractPrefix(excerpt, hit.ContentType, int(hit.ChunkEnd), 2*(maxMatchBytes+maxContextSearch))
 	return finalLength < int(visible.FindOffset(hit.ChunkEnd))+maxMatchBytes+maxContextSearch
 }
 
 // extractVisibleText returns the visible text of body, and hit with offsets in that text. Unless isWhole, it may stop
 // at the end of the excerpt range of hit.
-func extractVisibleText(hit MatchedBody, body []byte, isWhole bool) (MatchedBody, []byte) {
-	var visible analysis.VisibleText
+func (h *Highlighter) extractVisibleText(hit MatchedBody, body []byte, isWhole bool) (MatchedBody, []byte) {
+	visible := h.Scheme.NewVisibleText()
 	marginBytes := maxMatchBytes + maxContextSearch
 	if isWhole {
 		marginBytes = math.MaxInt

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
@@ -27,4 +29,17 @@ func TestRecoveredMapAdoptsTheVersionOfAPartition(t *testing.T) {
 		require.Eventually(t, func() bool { return f.getConfiguration(2).ClusterVersion == 3 }, time.Minute, time.Second)
 		require.EqualValues(t, 3, f.log.state.getMap().Configuration.ClusterVersion)
 	})
+}
+
+func TestNewFiltersNeedVersion3(t *testing.T) {
+	for _, scheme := range []string{
+		`{"analyzer": {"tokenizer": "words", "filters": ["strip_ansi"]}}`,
+		`{"analyzer": {"tokenizer": "words"}, "overrides": [{"orgs": ["a"], "analyzer": {"tokenizer": "words", "filters": ["join_lines"]}}]}`,
+	} {
+		for clusterVersion, isRefused := range map[uint32]bool{2: true, 3: false} {
+			configuration := &pb.Configuration{ClusterVersion: clusterVersion, Route: &pb.Route{}}
+			_, err := addGeneration(configuration, &pb.Generation{Name: "g2", Scheme: []byte(scheme)}, false, &survey{Survey: clustermap.NewSurvey(nil)})
+			require.Equal(t, []bool{isRefused, isRefused}, []bool{err != nil, apierror.HasCode(err, apierror.UpgradeBlocked)}, "%v", err)
+		}
+	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -90,5 +91,33 @@ func TestStripHTMLSearchesVisibleText(t *testing.T) {
 	require.NoError(t, err)
 	if len(response.Hits) != 1 || response.Hits[0].Snippet != "Visit the café" || fmt.Sprint(response.Hits[0].Highlights) != "[[10 15]]" {
 		t.Fatalf("hits are %+v, expected the visible text with café highlighted", response.Hits)
+	}
+}
+
+func TestPresetFindsAndHighlightsInterruptedWords(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 1, PartitionCount: 1})
+	require.NoError(t, discardResult(f.api.CreateGeneration(f.ctx, client.CreateGenerationRequest{Name: newGeneration, Scheme: []byte(analysis.Presets[2].SchemeJSON)})))
+	f.waitUntilNewGenerationIsReady()
+	f.cutOver()
+	for index, test := range []struct{ contentType, body, query, highlight string }{
+		{"text/plain", "先月分の請求\r\n書を再送", "請求書", "請求\r\n書"},
+		{"text/plain", "今日は返\n金 ok\n返\nno\n金", "返金", "返\n金"},
+		{"text/html", "<p>三楼的打\n  印机", "打印*", "打印"},
+		{"text/html", "<p><ruby>領収<rt>りょうしゅう</rt></ruby>書の再発行", "領収書", "領収書"},
+		{"text/plain", "job: \x1b[31mFATAL\x1b[0m \x1b[1;33mdeadlock\x1b[0m", `"fatal deadlock"`, "FATAL|deadlock"},
+		{"text/plain", "grep: sched\x1b[01;31m\x1b[Kuler\x1b[m stops", "scheduler", "sched\x1b[01;31m\x1b[Kuler"},
+	} {
+		org, body := fmt.Sprint("org", index), strings.Repeat("filler text\n", 100)+test.body
+		require.NoError(t, discardResult(f.api.PutDocument(f.ctx, org, "t", client.Document{
+			Version: 1, Body: body, ContentType: test.contentType, ACL: &client.ACL{Version: 1, Allow: []string{"everyone"}},
+		})))
+		hits := searchUntilFresh(f, org, client.SearchRequest{Query: test.query, Passages: 1}).Hits
+		require.Len(t, hits, 1, test.query)
+		var highlights []string
+		for _, highlight := range hits[0].Highlights {
+			highlights = append(highlights, hits[0].Snippet[highlight[0]:highlight[1]])
+		}
+		require.Equal(t, test.highlight, strings.Join(highlights, "|"))
+		require.Positive(t, hits[0].Passages[0].Score, test.query)
 	}
 }
