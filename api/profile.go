@@ -42,6 +42,7 @@ type TermStatistics struct {
 const (
 	RoundSearch     = "search"
 	RoundStatistics = "statistics"
+	RoundHome       = "home"
 	RoundScore      = "score"
 	RoundTexts      = "texts"
 )

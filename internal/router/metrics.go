@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/router/coordinator"
 )
 
 // durationBuckets have bounds at the targets for revocations (25 ms) and queries (150 ms).
@@ -25,6 +26,7 @@ type routerMetrics struct {
 	revocationDuration                prometheus.Observer
 	freshSearches, staleSearches      prometheus.Counter
 	exactThresholds, missedThresholds prometheus.Counter
+	splitSearches                     [len(coordinator.ExtraRoundNames)]prometheus.Counter
 	failures, failedLines             *prometheus.CounterVec
 }
 
@@ -48,6 +50,11 @@ func newRouterMetrics(registerer prometheus.Registerer) *routerMetrics {
 			Help: "Requests with a status of 400 or more, by admission class."}, []string{"class", "status"}),
 		failedLines: factory.NewCounterVec(prometheus.CounterOpts{Name: "genswitch_bulk_line_failures_total",
 			Help: "Lines of bulk requests with a status of 400 or more."}, []string{"op", "status"}),
+	}
+	splitSearches := factory.NewCounterVec(prometheus.CounterOpts{Name: "genswitch_split_searches_total",
+		Help: "Answered searches of split organizations, by the reason for which they called a partition more than once."}, []string{"extra_round"})
+	for round, name := range coordinator.ExtraRoundNames {
+		metrics.splitSearches[round] = splitSearches.WithLabelValues(name)
 	}
 	for _, e := range endpoints {
 		metrics.durations[e] = durations.WithLabelValues(e.method + " " + e.pattern)
@@ -98,6 +105,8 @@ func (m *routerMetrics) recordThreshold(isExact bool) {
 		m.missedThresholds.Inc()
 	}
 }
+
+func (m *routerMetrics) recordExtraRound(round coordinator.ExtraRound) { m.splitSearches[round].Inc() }
 
 func (m *routerMetrics) recordFailedLine(kind pb.OperationKind, status int) {
 	m.failedLines.WithLabelValues(cmp.Or(operationNames[kind], "none"), strconv.Itoa(status)).Inc()

@@ -164,6 +164,12 @@ func (r Range) GetDocumentHashes(orgHash uint64) (first, last uint64) {
 	return first, last
 }
 
+// MeasureKeyShare returns the fraction that r holds of the keys of an organization that it overlaps.
+func (r Range) MeasureKeyShare(orgHash uint64) float64 {
+	first, last := r.GetDocumentHashes(orgHash)
+	return (float64(last-first) + 1) / (1 << 64)
+}
+
 // HasWholeOrgs reports whether no organization has keys both inside and outside r.
 func (r Range) HasWholeOrgs() bool {
 	return r.First.DocumentHash == 0 && r.Last.DocumentHash == math.MaxUint64

@@ -954,8 +954,14 @@ type SearchResponse struct {
 	GenerationUuid []byte `protobuf:"bytes,46,opt,name=generation_uuid,json=generationUuid,proto3" json:"generation_uuid,omitempty"`
 	// Only in the home partition's reply to Score, if it has passed a read barrier: that of the user's current principals.
 	MembershipTimestamp *uint64 `protobuf:"fixed64,70,opt,name=membership_timestamp,json=membershipTimestamp,proto3,oneof" json:"membership_timestamp,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Only in the reply to Score, as in PartitionStatistics.
+	CatalogId uint64 `protobuf:"fixed64,22,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
+	// An ACL that was written after this position, which is at most acl_timestamp, has kept no document off the answer.
+	RejectionTimestamp uint64 `protobuf:"fixed64,23,opt,name=rejection_timestamp,json=rejectionTimestamp,proto3" json:"rejection_timestamp,omitempty"`
+	// Only in the reply to a Score without principals. They are unset, like all other fields, if the organization has no table of statistics.
+	Principals    *Principals `protobuf:"bytes,24,opt,name=principals,proto3" json:"principals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
@@ -1140,6 +1146,27 @@ func (x *SearchResponse) GetMembershipTimestamp() uint64 {
 		return *x.MembershipTimestamp
 	}
 	return 0
+}
+
+func (x *SearchResponse) GetCatalogId() uint64 {
+	if x != nil {
+		return x.CatalogId
+	}
+	return 0
+}
+
+func (x *SearchResponse) GetRejectionTimestamp() uint64 {
+	if x != nil {
+		return x.RejectionTimestamp
+	}
+	return 0
+}
+
+func (x *SearchResponse) GetPrincipals() *Principals {
+	if x != nil {
+		return x.Principals
+	}
+	return nil
 }
 
 type PartitionRead struct {
@@ -1489,17 +1516,20 @@ type ScoreRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Partitions []*PartitionRead       `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	IsHedge    bool                   `protobuf:"varint,2,opt,name=is_hedge,json=isHedge,proto3" json:"is_hedge,omitempty"`
-	// It has a generation_id and statistics.
-	Search     *SearchRequest `protobuf:"bytes,3,opt,name=search,proto3" json:"search,omitempty"`
-	Principals *Principals    `protobuf:"bytes,4,opt,name=principals,proto3" json:"principals,omitempty"`
+	// With principals, it has a generation_id and statistics.
+	Search *SearchRequest `protobuf:"bytes,3,opt,name=search,proto3" json:"search,omitempty"`
+	// If unset, the only partition is the home partition. It chooses the generation, the principals and the statistics, and returns them.
+	Principals *Principals `protobuf:"bytes,4,opt,name=principals,proto3" json:"principals,omitempty"`
 	// If set, matches may be skipped that score below it, or below a full page of the call's other partitions.
 	MinScore *float64 `protobuf:"fixed64,5,opt,name=min_score,json=minScore,proto3,oneof" json:"min_score,omitempty"`
 	// Once the attributes in a partition's answer exceed this size, those of its further hits are left to FetchTexts.
 	MaxAttributeBytes uint32 `protobuf:"varint,6,opt,name=max_attribute_bytes,json=maxAttributeBytes,proto3" json:"max_attribute_bytes,omitempty"`
 	// If not 0, the number of partitions that contribute to the page. The hits of this call that are probably on it then have their texts.
 	PagePartitionCount uint32 `protobuf:"varint,7,opt,name=page_partition_count,json=pagePartitionCount,proto3" json:"page_partition_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If set, it selects the hits that have their texts instead.
+	Sample        *PageSample `protobuf:"bytes,8,opt,name=sample,proto3" json:"sample,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScoreRequest) Reset() {
@@ -1581,6 +1611,67 @@ func (x *ScoreRequest) GetPagePartitionCount() uint32 {
 	return 0
 }
 
+func (x *ScoreRequest) GetSample() *PageSample {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
+}
+
+// The best scores among the partitions that have answered a search.
+type PageSample struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Their fraction of the organization's keys.
+	KeyShare      float64   `protobuf:"fixed64,1,opt,name=key_share,json=keyShare,proto3" json:"key_share,omitempty"`
+	Scores        []float64 `protobuf:"fixed64,2,rep,packed,name=scores,proto3" json:"scores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PageSample) Reset() {
+	*x = PageSample{}
+	mi := &file_query_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PageSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PageSample) ProtoMessage() {}
+
+func (x *PageSample) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PageSample.ProtoReflect.Descriptor instead.
+func (*PageSample) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PageSample) GetKeyShare() float64 {
+	if x != nil {
+		return x.KeyShare
+	}
+	return 0
+}
+
+func (x *PageSample) GetScores() []float64 {
+	if x != nil {
+		return x.Scores
+	}
+	return nil
+}
+
 type ScoreResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Answers       []*SearchResponse      `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -1591,7 +1682,7 @@ type ScoreResponse struct {
 
 func (x *ScoreResponse) Reset() {
 	*x = ScoreResponse{}
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1694,7 @@ func (x *ScoreResponse) String() string {
 func (*ScoreResponse) ProtoMessage() {}
 
 func (x *ScoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1707,7 @@ func (x *ScoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScoreResponse.ProtoReflect.Descriptor instead.
 func (*ScoreResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{14}
+	return file_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScoreResponse) GetAnswers() []*SearchResponse {
@@ -1645,7 +1736,7 @@ type TextRead struct {
 
 func (x *TextRead) Reset() {
 	*x = TextRead{}
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1748,7 @@ func (x *TextRead) String() string {
 func (*TextRead) ProtoMessage() {}
 
 func (x *TextRead) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1761,7 @@ func (x *TextRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextRead.ProtoReflect.Descriptor instead.
 func (*TextRead) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{15}
+	return file_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TextRead) GetPartitionId() uint32 {
@@ -1706,7 +1797,7 @@ type FetchTextsRequest struct {
 
 func (x *FetchTextsRequest) Reset() {
 	*x = FetchTextsRequest{}
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1809,7 @@ func (x *FetchTextsRequest) String() string {
 func (*FetchTextsRequest) ProtoMessage() {}
 
 func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1822,7 @@ func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchTextsRequest.ProtoReflect.Descriptor instead.
 func (*FetchTextsRequest) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{16}
+	return file_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchTextsRequest) GetPartitions() []*TextRead {
@@ -1766,7 +1857,7 @@ type PartitionTexts struct {
 
 func (x *PartitionTexts) Reset() {
 	*x = PartitionTexts{}
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1869,7 @@ func (x *PartitionTexts) String() string {
 func (*PartitionTexts) ProtoMessage() {}
 
 func (x *PartitionTexts) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1882,7 @@ func (x *PartitionTexts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionTexts.ProtoReflect.Descriptor instead.
 func (*PartitionTexts) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{17}
+	return file_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PartitionTexts) GetTexts() []*HitText {
@@ -1818,7 +1909,7 @@ type FetchTextsResponse struct {
 
 func (x *FetchTextsResponse) Reset() {
 	*x = FetchTextsResponse{}
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1921,7 @@ func (x *FetchTextsResponse) String() string {
 func (*FetchTextsResponse) ProtoMessage() {}
 
 func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1934,7 @@ func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchTextsResponse.ProtoReflect.Descriptor instead.
 func (*FetchTextsResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{18}
+	return file_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchTextsResponse) GetAnswers() []*PartitionTexts {
@@ -1963,7 +2054,7 @@ const file_query_proto_rawDesc = "" +
 	"\x05group\x18s \x01(\x06R\x05group\"7\n" +
 	"\x05Facet\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xd1\a\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xdb\b\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -1989,7 +2080,13 @@ const file_query_proto_rawDesc = "" +
 	"\x13omits_recent_writes\x18\x0f \x01(\bR\x11omitsRecentWrites\x128\n" +
 	"\x18omits_awaiting_documents\x18\x15 \x01(\bR\x16omitsAwaitingDocuments\x12'\n" +
 	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\x126\n" +
-	"\x14membership_timestamp\x18F \x01(\x06H\x00R\x13membershipTimestamp\x88\x01\x01B\x17\n" +
+	"\x14membership_timestamp\x18F \x01(\x06H\x00R\x13membershipTimestamp\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"catalog_id\x18\x16 \x01(\x06R\tcatalogId\x12/\n" +
+	"\x13rejection_timestamp\x18\x17 \x01(\x06R\x12rejectionTimestamp\x128\n" +
+	"\n" +
+	"principals\x18\x18 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
+	"principalsB\x17\n" +
 	"\x15_membership_timestamp\"\x87\x01\n" +
 	"\rPartitionRead\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
@@ -2029,7 +2126,7 @@ const file_query_proto_rawDesc = "" +
 	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\"\x7f\n" +
 	"\x12StatisticsResponse\x12;\n" +
 	"\aanswers\x18\x01 \x03(\v2!.genswitch.v1.PartitionStatisticsR\aanswers\x12,\n" +
-	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\"\xe7\x02\n" +
+	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\"\x99\x03\n" +
 	"\fScoreRequest\x12;\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1b.genswitch.v1.PartitionReadR\n" +
@@ -2041,9 +2138,14 @@ const file_query_proto_rawDesc = "" +
 	"principals\x12 \n" +
 	"\tmin_score\x18\x05 \x01(\x01H\x00R\bminScore\x88\x01\x01\x12.\n" +
 	"\x13max_attribute_bytes\x18\x06 \x01(\rR\x11maxAttributeBytes\x120\n" +
-	"\x14page_partition_count\x18\a \x01(\rR\x12pagePartitionCountB\f\n" +
+	"\x14page_partition_count\x18\a \x01(\rR\x12pagePartitionCount\x120\n" +
+	"\x06sample\x18\b \x01(\v2\x18.genswitch.v1.PageSampleR\x06sampleB\f\n" +
 	"\n" +
-	"_min_score\"u\n" +
+	"_min_score\"A\n" +
+	"\n" +
+	"PageSample\x12\x1b\n" +
+	"\tkey_share\x18\x01 \x01(\x01R\bkeyShare\x12\x16\n" +
+	"\x06scores\x18\x02 \x03(\x01R\x06scores\"u\n" +
 	"\rScoreResponse\x126\n" +
 	"\aanswers\x18\x01 \x03(\v2\x1c.genswitch.v1.SearchResponseR\aanswers\x12,\n" +
 	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\"~\n" +
@@ -2086,7 +2188,7 @@ func file_query_proto_rawDescGZIP() []byte {
 	return file_query_proto_rawDescData
 }
 
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_query_proto_goTypes = []any{
 	(*Statistics)(nil),          // 0: genswitch.v1.Statistics
 	(*SearchAfter)(nil),         // 1: genswitch.v1.SearchAfter
@@ -2102,74 +2204,77 @@ var file_query_proto_goTypes = []any{
 	(*PartitionStatistics)(nil), // 11: genswitch.v1.PartitionStatistics
 	(*StatisticsResponse)(nil),  // 12: genswitch.v1.StatisticsResponse
 	(*ScoreRequest)(nil),        // 13: genswitch.v1.ScoreRequest
-	(*ScoreResponse)(nil),       // 14: genswitch.v1.ScoreResponse
-	(*TextRead)(nil),            // 15: genswitch.v1.TextRead
-	(*FetchTextsRequest)(nil),   // 16: genswitch.v1.FetchTextsRequest
-	(*PartitionTexts)(nil),      // 17: genswitch.v1.PartitionTexts
-	(*FetchTextsResponse)(nil),  // 18: genswitch.v1.FetchTextsResponse
-	(*Expansion)(nil),           // 19: genswitch.v1.Expansion
-	(*RangeFacet)(nil),          // 20: genswitch.v1.RangeFacet
-	(*Passage)(nil),             // 21: genswitch.v1.Passage
-	(*KeyRange)(nil),            // 22: genswitch.v1.KeyRange
-	(*NodeReport)(nil),          // 23: genswitch.v1.NodeReport
-	(*RangeCounts)(nil),         // 24: genswitch.v1.RangeCounts
-	(*GroupSample)(nil),         // 25: genswitch.v1.GroupSample
-	(*CandidateRequest)(nil),    // 26: genswitch.v1.CandidateRequest
+	(*PageSample)(nil),          // 14: genswitch.v1.PageSample
+	(*ScoreResponse)(nil),       // 15: genswitch.v1.ScoreResponse
+	(*TextRead)(nil),            // 16: genswitch.v1.TextRead
+	(*FetchTextsRequest)(nil),   // 17: genswitch.v1.FetchTextsRequest
+	(*PartitionTexts)(nil),      // 18: genswitch.v1.PartitionTexts
+	(*FetchTextsResponse)(nil),  // 19: genswitch.v1.FetchTextsResponse
+	(*Expansion)(nil),           // 20: genswitch.v1.Expansion
+	(*RangeFacet)(nil),          // 21: genswitch.v1.RangeFacet
+	(*Passage)(nil),             // 22: genswitch.v1.Passage
+	(*KeyRange)(nil),            // 23: genswitch.v1.KeyRange
+	(*NodeReport)(nil),          // 24: genswitch.v1.NodeReport
+	(*RangeCounts)(nil),         // 25: genswitch.v1.RangeCounts
+	(*GroupSample)(nil),         // 26: genswitch.v1.GroupSample
 	(*Principals)(nil),          // 27: genswitch.v1.Principals
-	(*Correction)(nil),          // 28: genswitch.v1.Correction
+	(*CandidateRequest)(nil),    // 28: genswitch.v1.CandidateRequest
+	(*Correction)(nil),          // 29: genswitch.v1.Correction
 }
 var file_query_proto_depIdxs = []int32{
-	19, // 0: genswitch.v1.Statistics.expansion:type_name -> genswitch.v1.Expansion
-	19, // 1: genswitch.v1.SearchRequest.expansion:type_name -> genswitch.v1.Expansion
+	20, // 0: genswitch.v1.Statistics.expansion:type_name -> genswitch.v1.Expansion
+	20, // 1: genswitch.v1.SearchRequest.expansion:type_name -> genswitch.v1.Expansion
 	0,  // 2: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
 	1,  // 3: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
 	2,  // 4: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
-	20, // 5: genswitch.v1.SearchRequest.range_facets:type_name -> genswitch.v1.RangeFacet
-	21, // 6: genswitch.v1.HitText.passages:type_name -> genswitch.v1.Passage
+	21, // 5: genswitch.v1.SearchRequest.range_facets:type_name -> genswitch.v1.RangeFacet
+	22, // 6: genswitch.v1.HitText.passages:type_name -> genswitch.v1.Passage
 	4,  // 7: genswitch.v1.Hit.reference:type_name -> genswitch.v1.TextReference
 	5,  // 8: genswitch.v1.Hit.text:type_name -> genswitch.v1.HitText
-	22, // 9: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
+	23, // 9: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
 	6,  // 10: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
 	0,  // 11: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
-	23, // 12: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
+	24, // 12: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
 	7,  // 13: genswitch.v1.SearchResponse.facets:type_name -> genswitch.v1.Facet
-	24, // 14: genswitch.v1.SearchResponse.range_counts:type_name -> genswitch.v1.RangeCounts
-	25, // 15: genswitch.v1.SearchResponse.group_sample:type_name -> genswitch.v1.GroupSample
-	9,  // 16: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 17: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
-	26, // 18: genswitch.v1.StatisticsRequest.candidates:type_name -> genswitch.v1.CandidateRequest
-	27, // 19: genswitch.v1.StatisticsRequest.principals:type_name -> genswitch.v1.Principals
-	22, // 20: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
-	0,  // 21: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
-	27, // 22: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
-	28, // 23: genswitch.v1.PartitionStatistics.corrections:type_name -> genswitch.v1.Correction
-	11, // 24: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
-	23, // 25: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
-	9,  // 26: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 27: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
-	27, // 28: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
-	8,  // 29: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
-	23, // 30: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
-	4,  // 31: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
-	15, // 32: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
-	3,  // 33: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
-	5,  // 34: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
-	27, // 35: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
-	17, // 36: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
-	23, // 37: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
-	3,  // 38: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
-	10, // 39: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
-	13, // 40: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
-	16, // 41: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
-	8,  // 42: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
-	12, // 43: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
-	14, // 44: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
-	18, // 45: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	42, // [42:46] is the sub-list for method output_type
-	38, // [38:42] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	25, // 14: genswitch.v1.SearchResponse.range_counts:type_name -> genswitch.v1.RangeCounts
+	26, // 15: genswitch.v1.SearchResponse.group_sample:type_name -> genswitch.v1.GroupSample
+	27, // 16: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
+	9,  // 17: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 18: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
+	28, // 19: genswitch.v1.StatisticsRequest.candidates:type_name -> genswitch.v1.CandidateRequest
+	27, // 20: genswitch.v1.StatisticsRequest.principals:type_name -> genswitch.v1.Principals
+	23, // 21: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
+	0,  // 22: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
+	27, // 23: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
+	29, // 24: genswitch.v1.PartitionStatistics.corrections:type_name -> genswitch.v1.Correction
+	11, // 25: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
+	24, // 26: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
+	9,  // 27: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 28: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
+	27, // 29: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
+	14, // 30: genswitch.v1.ScoreRequest.sample:type_name -> genswitch.v1.PageSample
+	8,  // 31: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
+	24, // 32: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
+	4,  // 33: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
+	16, // 34: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
+	3,  // 35: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
+	5,  // 36: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
+	27, // 37: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
+	18, // 38: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
+	24, // 39: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
+	3,  // 40: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
+	10, // 41: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
+	13, // 42: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
+	17, // 43: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
+	8,  // 44: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
+	12, // 45: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
+	15, // 46: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
+	19, // 47: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	44, // [44:48] is the sub-list for method output_type
+	40, // [40:44] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -2190,7 +2295,7 @@ func file_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

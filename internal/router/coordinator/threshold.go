@@ -2,9 +2,9 @@ package coordinator
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -41,7 +41,12 @@ func (s *Search) scoreParts(principals *pb.Principals) (*pb.SearchResponse, erro
 	if err := s.requestScores(sample, principals, nil); err != nil {
 		return nil, err
 	}
-	if err := s.requestScores(others, principals, new(s.estimateThreshold(sample, parts))); err != nil {
+	return s.scoreAboveThreshold(parts, others, principals, s.estimateThreshold(sample, parts, maxThresholdMissChance))
+}
+
+// scoreAboveThreshold scores others, and returns the page of parts, of which the rest has answered.
+func (s *Search) scoreAboveThreshold(parts, others []*part, principals *pb.Principals, threshold float64) (*pb.SearchResponse, error) {
+	if err := s.requestScores(others, principals, &threshold); err != nil {
 		return nil, err
 	}
 	page := s.mergeAnswers(parts)
@@ -57,16 +62,23 @@ func (s *Search) requestScores(parts []*part, principals *pb.Principals, minScor
 	if len(parts) == 0 {
 		return nil
 	}
-	request := &pb.ScoreRequest{Partitions: s.listReads(parts), Search: s.query, Principals: principals, MinScore: minScore}
-	request.MaxAttributeBytes = uint32(maxCandidateAttributeBytes / len(s.parts))
-	request.PagePartitionCount = uint32(s.pagePartitionCount)
-	answers, err := s.cluster.Score(request)
+	answers, err := s.cluster.Score(s.buildScoreRequest(parts, principals, minScore))
 	for i := 0; i < len(parts) && err == nil; i++ {
-		p := parts[i]
-		p.answer = answers[i]
-		err = cmp.Or(s.acceptAnswer(p, p.answer.Range, p.answer.Timestamp), s.checkGeneration(p, p.answer.GenerationId, p.answer.GenerationUuid))
+		err = s.acceptScores(parts[i], answers[i])
 	}
 	return err
+}
+
+func (s *Search) buildScoreRequest(parts []*part, principals *pb.Principals, minScore *float64) *pb.ScoreRequest {
+	return &pb.ScoreRequest{
+		Partitions: s.listReads(parts), Search: s.query, Principals: principals, MinScore: minScore, Sample: s.sample,
+		MaxAttributeBytes: uint32(maxCandidateAttributeBytes / len(s.parts)), PagePartitionCount: uint32(s.pagePartitionCount),
+	}
+}
+
+func (s *Search) acceptScores(p *part, answer *pb.SearchResponse) error {
+	p.answer = answer
+	return cmp.Or(s.acceptAnswer(p, answer.Range, answer.Timestamp), s.checkGeneration(p, answer.GenerationId, answer.GenerationUuid))
 }
 
 // selectSample rotates with the query text, which spreads the samples' work and keeps a repeated query cacheable.
@@ -86,36 +98,21 @@ func (s *Search) selectSample(parts []*part) (sample, others []*part) {
 
 // estimateThreshold returns a score that the whole page of parts probably reaches, or 0. Partitions are uniform
 // samples of the organization.
-func (s *Search) estimateThreshold(sample, parts []*part) float64 {
-	hits, orgHash := s.mergeAnswers(sample).Hits, keyspace.HashName(s.query.Org)
+func (s *Search) estimateThreshold(sample, parts []*part, missChance float64) float64 {
+	hits := s.mergeAnswers(sample).Hits
 	if len(hits) == 0 {
 		return 0
 	}
-	rank := findThresholdRank(int(s.query.Limit), measureKeyCount(sample, orgHash)/measureKeyCount(parts, orgHash))
+	rank := document.FindUnlikelyRank(int(s.query.Limit), s.measureKeyShare(sample)/s.measureKeyShare(parts), missChance)
 	if rank > len(hits) {
 		return 0
 	}
 	return hits[rank-1].Score
 }
 
-func measureKeyCount(parts []*part, orgHash uint64) (keyCount float64) {
+func (s *Search) measureKeyShare(parts []*part) (keyShare float64) {
 	for _, p := range parts {
-		first, last := p.Range.GetDocumentHashes(orgHash)
-		keyCount += float64(last-first) + 1
+		keyShare += p.Range.MeasureKeyShare(keyspace.HashName(s.query.Org))
 	}
-	return keyCount
-}
-
-// findThresholdRank returns the lowest rank, from 1, at which a sample's hit is unlikely to be on
-// the page. That hit is on it if the sample holds rank of the page's hits, whose number is binomial.
-func findThresholdRank(limit int, sampleShare float64) int {
-	// In logarithms, because the first terms underflow for a long page.
-	logChance, tailChance := float64(limit)*math.Log1p(-sampleShare), 1.0
-	for count := range limit {
-		if tailChance -= math.Exp(logChance); tailChance <= maxThresholdMissChance {
-			return count + 1
-		}
-		logChance += math.Log(float64(limit-count) / float64(count+1) * sampleShare / (1 - sampleShare))
-	}
-	return limit + 1
+	return keyShare
 }

@@ -74,6 +74,10 @@ var writes = []struct {
 // replicaDefects are ways in which replicas can break their side of the protocol. The zero value is the design.
 type replicaDefects struct {
 	ignoresTokens, omitsFirstBarrier, omitsScoringBarrier, omitsLastBarrier, forgetsWriteTimestamps, forgetsACLTimestamps, reusesCatalogID bool
+	// These concern FindPageFromTable. With advancesTokens, a read token is that of the partition's next write.
+	omitsSecondBarrier, forgetsRejections, advancesTokens bool
+	// lacksTable is no defect: the table has been removed since the router's last search.
+	lacksTable bool
 }
 
 // modelCluster implements coordinator.Cluster. Writes commit during each round, and each answer is from any state that its
@@ -87,12 +91,19 @@ type modelCluster struct {
 	roundStart int
 	// scoredGenerationID is that of the last scoring round.
 	scoredGenerationID uint64
+	// catalogID changes with a recovery.
+	catalogID uint64
+	// hasTable means that the home partition's statistics are from a table.
+	hasTable bool
+	// roundCount counts the rounds of all searches.
+	roundCount int
 }
 
 func (c *modelCluster) getNewest() *instant { return &c.history[len(c.history)-1] }
 
 func (c *modelCluster) startRound(name string) {
 	c.logStep(name)
+	c.roundCount++
 	for c.roundStart = len(c.history) - 1; c.remainingWriteCount > 0; c.remainingWriteCount-- {
 		next := *c.getNewest()
 		choice := c.choose(len(writes) + 1 - int(convertToBit(next.isSplit)))
@@ -143,6 +154,9 @@ func (c *modelCluster) CollectStatistics(request *pb.StatisticsRequest) (answers
 		answer.HasNoMatch = request.Search.Statistics == nil && (state.isDeleted || id != state.getDocumentPartition())
 		if id == homeID {
 			answer.GenerationId, answer.Principals = cmp.Or(request.Search.GenerationId, state.generationID), state.getPrincipals()
+			if c.hasTable && request.Search.Statistics == nil {
+				answer.Statistics = &pb.Statistics{TableId: 1}
+			}
 		}
 		answers = append(answers, answer)
 	}
@@ -151,10 +165,14 @@ func (c *modelCluster) CollectStatistics(request *pb.StatisticsRequest) (answers
 
 func (c *modelCluster) Score(request *pb.ScoreRequest) (answers []*pb.SearchResponse, _ error) {
 	c.startRound("Score")
+	if request.Principals == nil {
+		return []*pb.SearchResponse{c.scoreHome(request)}, nil
+	}
 	c.scoredGenerationID = request.Search.GenerationId
 	for _, read := range request.Partitions {
-		id, state := read.PartitionId, c.readReplica(read, c.omitsScoringBarrier && read.PartitionId == homeID)
-		answer := &pb.SearchResponse{Range: state.getRange(id).Encode(), Timestamp: state.positions[id], GenerationId: c.scoredGenerationID}
+		id, state := read.PartitionId, c.readReplica(read, c.omitsScoringBarrier && read.PartitionId == homeID || c.omitsSecondBarrier && request.Sample != nil)
+		answer := &pb.SearchResponse{Range: state.getRange(id).Encode(), Timestamp: state.positions[id], GenerationId: c.scoredGenerationID, CatalogId: c.catalogID}
+		answer.Timestamp += uint64(convertToBit(c.advancesTokens))
 		if id == homeID && read.MinTimestamp == 0 {
 			answer.MembershipTimestamp = new(state.membershipTimestamp)
 		}
@@ -170,6 +188,8 @@ func (c *modelCluster) Score(request *pb.ScoreRequest) (answers []*pb.SearchResp
 			writeTimestamp = 0
 		}
 		switch {
+		case version == 0 && !c.forgetsRejections && c.wasReadable(state, len(request.Principals.Names)):
+			answer.RejectionTimestamp = min(writeTimestamp, answer.AclTimestamp)
 		case version == 0:
 		case read.MaxWriteTimestamp != 0 && writeTimestamp > read.MaxWriteTimestamp:
 			answer.OmitsRecentWrites = true
@@ -180,6 +200,27 @@ func (c *modelCluster) Score(request *pb.ScoreRequest) (answers []*pb.SearchResp
 		}
 	}
 	return answers, nil
+}
+
+// wasReadable reports whether the document is live in state, and a member of groups could read it earlier. Only then do the grants name it.
+func (c *modelCluster) wasReadable(state *instant, groups int) bool {
+	for i := 0; &c.history[i] != state && !state.isDeleted; i++ {
+		if c.history[i].getVisibleVersion(groups) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *modelCluster) scoreHome(request *pb.ScoreRequest) *pb.SearchResponse {
+	state := c.readReplica(request.Partitions[0], c.omitsFirstBarrier)
+	if c.lacksTable {
+		return &pb.SearchResponse{}
+	}
+	return &pb.SearchResponse{
+		Range: state.getRange(homeID).Encode(), Timestamp: state.positions[homeID], CatalogId: c.catalogID, Principals: state.getPrincipals(),
+		GenerationId: cmp.Or(request.Search.GenerationId, state.generationID), Statistics: &pb.Statistics{TableId: 1},
+	}
 }
 
 func (c *modelCluster) FetchTexts(request *pb.FetchTextsRequest) (answers []*pb.PartitionTexts, _ error) {

@@ -52,13 +52,26 @@ func (c *choices) logStep(step string) {
 	}
 }
 
-// runCoordinator runs one search of the router's coordinator, and returns the property that its page violates, if any.
-func runCoordinator(t *testing.T, defects replicaDefects, query *pb.SearchRequest, decisions *choices) property {
+// startModelCluster returns a cluster after the writes that precede a search.
+func startModelCluster(defects replicaDefects, decisions *choices) *modelCluster {
 	first := instant{positions: [4]uint64{homeID: 1, parentID: 1}, generationID: 1}
 	first.membershipTimestamp, first.aclTimestamp, first.contentTimestamp = 1, 1, 1
 	first.userGroups = decisions.choose(2)
 	c := &modelCluster{replicaDefects: defects, choices: decisions, history: []instant{first}, remainingWriteCount: maxWriteCount}
 	c.startRound([...]string{"The document is not readable", "The document is readable"}[first.userGroups])
+	return c
+}
+
+func (i *instant) listPartitions() (partitions []*clustermap.Partition) {
+	for id := uint32(homeID); id <= i.getDocumentPartition(); id++ {
+		partitions = append(partitions, &clustermap.Partition{ID: keyspace.PartitionID(id), Range: i.getRange(id)})
+	}
+	return partitions
+}
+
+// runCoordinator runs one search of the router's coordinator, and returns the property that its page violates, if any.
+func runCoordinator(t *testing.T, defects replicaDefects, query *pb.SearchRequest, decisions *choices) property {
+	c := startModelCluster(defects, decisions)
 	start := len(c.history) - 1
 	// The router's last search has just ended, or it preceded a recovery that discarded a position.
 	earlierAnswer := &pb.PartitionStatistics{Timestamp: c.getNewest().positions[homeID]}
@@ -66,12 +79,8 @@ func runCoordinator(t *testing.T, defects replicaDefects, query *pb.SearchReques
 		earlierAnswer = &pb.PartitionStatistics{CatalogId: uint64(convertToBit(!defects.reusesCatalogID)), Timestamp: earlierAnswer.Timestamp + 1}
 	}
 	// The router's map is the first one, until a partition answers for another range.
-	for known := first; ; known = *c.getNewest() {
-		var partitions []*clustermap.Partition
-		for id := uint32(homeID); id <= known.getDocumentPartition(); id++ {
-			partitions = append(partitions, &clustermap.Partition{ID: keyspace.PartitionID(id), Range: known.getRange(id)})
-		}
-		search := coordinator.NewSearch(c, partitions, query)
+	for known := c.history[0]; ; known = *c.getNewest() {
+		search := coordinator.NewSearch(c, known.listPartitions(), query)
 		search.HomeTokens.AddToken(earlierAnswer)
 		page, err := search.FindPage(known.generationID)
 		if err == nil {
@@ -101,13 +110,13 @@ func (c *modelCluster) checkPage(page *pb.SearchResponse, query *pb.SearchReques
 	return checkProperty(query.GenerationId != 0 || page.GenerationId >= during[0].generationID, noEarlierRoute)
 }
 
-// exploreCoordinator runs every execution, or stops at the first that violates a property.
-func exploreCoordinator(t *testing.T, defects replicaDefects, query *pb.SearchRequest) property {
+// exploreExecutions runs every execution, or stops at the first that violates a property.
+func exploreExecutions(t *testing.T, run func(*testing.T, replicaDefects, *pb.SearchRequest, *choices) property, defects replicaDefects, query *pb.SearchRequest) property {
 	var decisions choices
 	for executionCount := 1; ; executionCount++ {
-		if violation := runCoordinator(t, defects, query, &decisions); violation != "" {
+		if violation := run(t, defects, query, &decisions); violation != "" {
 			decisions.nextIndex, decisions.isTracing = 0, true
-			runCoordinator(t, defects, query, &decisions)
+			run(t, defects, query, &decisions)
 			t.Logf("execution %d violates %q:\n%s", executionCount, violation, strings.Join(decisions.trace, "\n"))
 			return violation
 		}
@@ -126,7 +135,7 @@ func TestCoordinatorKeepsEveryProperty(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if violation := exploreCoordinator(t, replicaDefects{}, query); violation != "" {
+			if violation := exploreExecutions(t, runCoordinator, replicaDefects{}, query); violation != "" {
 				t.Errorf("violated: %s", violation)
 			}
 		})
@@ -145,7 +154,7 @@ func TestReplicaDefectViolatesAProperty(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%+v", defects), func(t *testing.T) {
 			t.Parallel()
-			if violation := exploreCoordinator(t, defects, &pb.SearchRequest{User: "u", Limit: 2}); !slices.Contains(expected, violation) {
+			if violation := exploreExecutions(t, runCoordinator, defects, &pb.SearchRequest{User: "u", Limit: 2}); !slices.Contains(expected, violation) {
 				t.Errorf("violation = %q, expected one of %q", violation, expected)
 			}
 		})

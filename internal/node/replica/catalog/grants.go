@@ -65,6 +65,7 @@ type grantIndex struct {
 	lists *grantLists
 	// recent holds the grants since lists.revision, and sinceBuild those since the view of the running build.
 	recent, sinceBuild recentGrants
+	releases           nameReleases
 }
 
 // recentGrants has an append-only list of ordinals for each principal.
@@ -106,9 +107,9 @@ func (o *Org) recordGrantsLocked(ordinal Ordinal, allow principalList) {
 	}
 }
 
-// getGrants returns the lists of the index, and appends the recent grants of each of ids and of anyPrincipal to buffer.
-// It starts a build in the background if one is due.
-func (o *Org) getGrants(ids []principalID, buffer [][]uint32) (lists *grantLists, recent [][]uint32) {
+// getGrants returns the lists of the index, and appends the recent grants of each of subject.ids and of anyPrincipal to buffer.
+// They lack the grants from before lastRelease. It starts a build in the background if one is due.
+func (o *Org) getGrants(subject *Subject, buffer [][]uint32) (lists *grantLists, recent [][]uint32, lastRelease keyspace.Timestamp) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.grants == nil {
@@ -118,10 +119,10 @@ func (o *Org) getGrants(ids []principalID, buffer [][]uint32) (lists *grantLists
 		o.isBuildingGrants = true
 		go o.buildGrants(o.grants, (*View).buildGrantLists)
 	}
-	for _, id := range ids {
+	for _, id := range subject.ids {
 		buffer = append(buffer, o.grants.recent.ordinals[id])
 	}
-	return o.grants.lists, append(buffer, o.grants.recent.ordinals[anyPrincipal])
+	return o.grants.lists, append(buffer, o.grants.recent.ordinals[anyPrincipal]), o.grants.releases.findLastRelease(subject.names)
 }
 
 // buildGrants takes its view only once it has a slot, and does nothing if index has been dropped by then.
@@ -136,7 +137,7 @@ func (o *Org) buildGrants(index *grantIndex, buildLists func(*View) *grantLists)
 		o.mutex.Unlock()
 		lists := buildLists(view)
 		o.mutex.Lock()
-		*index = grantIndex{lists: lists, recent: index.sinceBuild}
+		*index = grantIndex{lists: lists, recent: index.sinceBuild, releases: index.releases}
 	}
 	o.isBuildingGrants = false
 }
@@ -195,7 +196,7 @@ func (m *Matcher) GetGrants() *grant.Snapshot {
 	if v.Size.DocumentCount < minIndexedDocuments {
 		return nil
 	}
-	lists, recent := v.org.getGrants(ids, make([][]uint32, 0, 16))
+	lists, recent, lastRelease := v.org.getGrants(m.subject, make([][]uint32, 0, 16))
 	if lists == nil || lists.revision > v.Revision {
 		return nil
 	}
@@ -218,11 +219,11 @@ func (m *Matcher) GetGrants() *grant.Snapshot {
 			m.grants.Ordinals = append(m.grants.Ordinals, set.Ordinals...)
 		}
 	}
+	m.rejectionTimestamp = max(m.rejectionTimestamp, lists.revision, lastRelease)
 	return &m.grants
 }
 
 // CanRead implements grant.Source.
 func (m *Matcher) CanRead(ordinal uint32) bool {
-	_, encoded := m.view.documents.getSlot(ordinal)
-	return m.subject.passesACL(encoded)
+	return m.passesACL(m.view.documents.getSlot(ordinal))
 }

@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -61,6 +62,51 @@ func TestGrantsHaveEveryReadableDocumentOfAnyView(t *testing.T) {
 		}
 		if listCount < len(views)/2 || snapshotCount <= listCount {
 			t.Errorf("%d of %d snapshots for %d views have no set, expected at least half and not all", listCount, snapshotCount, len(views))
+		}
+	})
+}
+
+// The search stands for one whose page has every document that it asks about.
+func TestNoDocumentIsMissedThatLostItsReaderAfterTheRejectionTimestamp(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		const idCount, readerCount = 600, 400
+		documents, random := catalog.New(), rand.New(rand.NewPCG(2, 1))
+		// lossTimestamps has the last position at which each user lost a document. Most users have one or two.
+		readers, lossTimestamps, olderCount := make([]string, idCount), map[string]keyspace.Timestamp{}, 0
+		for timestamp := keyspace.Timestamp(1); timestamp < 6000; timestamp++ {
+			id, previousText := int(timestamp-1), keyspace.Timestamp(0)
+			if id >= idCount {
+				id = random.IntN(idCount)
+				previousText = keyspace.Timestamp(id + 1)
+			}
+			user, next := readers[id], fmt.Sprint("user:u", random.IntN(readerCount))
+			if readers[id] = next; user != next {
+				lossTimestamps[user] = timestamp
+			}
+			stored := &pb.StoredDocument{TextTimestamp: uint64(id + 1), AclTimestamp: uint64(timestamp), Acl: &pb.ACL{Version: int64(timestamp), Allow: []string{next}}}
+			documents.ApplyUpdate(store.Update{
+				Document: store.Document{Key: keyspace.Key{DocumentHash: uint64(id)}, Org: org, StoredDocument: stored}, Timestamp: timestamp, PreviousTextTimestamp: previousText,
+			})
+			view := documents.GetView(org)
+			for _, name := range []string{cmp.Or(user, next), fmt.Sprint("user:u", random.IntN(readerCount))} {
+				matcher := view.NewMatcher(view.NewSubject(&pb.Principals{Names: []string{name}}), nil)
+				grants := matcher.GetGrants()
+				if grants == nil {
+					continue
+				}
+				for _, ordinal := range catalog.ListGranted(grants) {
+					matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(ordinal+1))
+				}
+				if reported := matcher.GetRejectionTimestamp(); reported < lossTimestamps[name] {
+					t.Fatalf("timestamp=%d: the rejection timestamp of %s is %d, expected at least %d", timestamp, name, reported, lossTimestamps[name])
+				} else if reported+20 < timestamp {
+					olderCount++
+				}
+			}
+			synctest.Wait()
+		}
+		if olderCount < 3000 {
+			t.Errorf("%d rejection timestamps precede the last 20 writes, expected those of most other users", olderCount)
 		}
 	})
 }

@@ -167,7 +167,7 @@ func TestWideACLsCauseFewBuildsOfTheGrantIndex(t *testing.T) {
 				t.Fatalf("step %d: the index lacks the new grant", step)
 			}
 			synctest.Wait()
-			lists, _ := view.org.getGrants(nil, nil)
+			lists, _, _ := view.org.getGrants(&Subject{}, nil)
 			builds[lists] = true
 		}
 		if delete(builds, nil); len(builds) == 0 || len(builds) > 1+writeCount/minRecentGrants {

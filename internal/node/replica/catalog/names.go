@@ -120,11 +120,13 @@ func (p *principalNames) acquireNames(output principalList, names []string) prin
 	return output
 }
 
-// releaseACL removes the references of a document.
-func (p *principalNames) releaseACL(encoded payload) {
+// releaseACL removes the references of a document. It calls onRemoval for each name that has no further one.
+func (p *principalNames) releaseACL(encoded payload, onRemoval func(name []byte)) {
 	for id := range encoded.listPrincipals {
 		if count := &p.referenceCounts[id]; *count != pinnedCount {
 			if *count--; *count == 0 {
+				_, name := p.names.getSlot(uint32(id))
+				onRemoval(name)
 				p.removeName(id)
 			}
 		}

@@ -52,6 +52,9 @@ func (s *Search) FindHits(ctx context.Context, options search.Options, answer *p
 	matcher := s.Documents.NewMatcher(s.Subject, s.Filter)
 	s.setOptions(&options, matcher, answer)
 	isRanked := s.Request.Sort == nil && s.Lookup.HasScores()
+	if answer.RejectionTimestamp = uint64(s.Documents.ACLRevision); isRanked && !s.Request.CountTotal {
+		defer func() { answer.RejectionTimestamp = uint64(matcher.GetRejectionTimestamp()) }()
+	}
 	if isRanked && !s.Request.CountTotal && s.Filter == nil && s.Request.GroupBy == "" {
 		return s.Lookup.Search(ctx, options)
 	}

@@ -1,12 +1,14 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync/atomic"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
@@ -14,51 +16,78 @@ import (
 const (
 	// A call's share of the page is binomial. It returns the texts of its mean share plus earlyTextDeviations standard deviations.
 	earlyTextDeviations = 1.5
+	// With a pb.PageSample, at most about maxTextMissChance of the pages lack a text.
+	maxTextMissChance = 0.02
 	// maxEarlyTextBytes bounds one text that may not be on the page.
 	maxEarlyTextBytes = 16 << 10
 )
+
+// scoreHome is scorePartitions for a request without principals.
+func (c *call) scoreHome(request *pb.ScoreRequest, answers []*pb.SearchResponse) error {
+	if len(c.reads) != 1 || c.reads[0].MinTimestamp != 0 {
+		return apierror.New(apierror.InvalidRequest, "principals is unset with the partitions %v, expected one without min_timestamp", c.reads)
+	}
+	v := &c.views[0]
+	if err := v.checkKey(keyspace.GetHomeKey(c.request.Org)); err != nil {
+		return err
+	} else if c.request.Statistics == nil && v.findTable(c.request.Org) == nil {
+		answers[0] = &pb.SearchResponse{}
+		return nil
+	}
+	return c.scorePartitions(request, answers)
+}
 
 // scorePartitions sets answers, which is parallel to c.views.
 func (c *call) scorePartitions(request *pb.ScoreRequest, answers []*pb.SearchResponse) error {
 	encoded := c.encodeForCache(scoreCall, &pb.ScoreRequest{Search: c.request, Principals: request.Principals})
 	threshold := pageThreshold{limit: int(c.request.Limit), minScore: request.GetMinScore()}
 	var scoredCount atomic.Int64
-	return c.runTasks(func(w *worker, i int) error {
+	return c.runTasks(func(w *worker, i int) (err error) {
 		v, answer := &c.views[i], &pb.SearchResponse{}
 		limits := rankLimits{threshold.getMinScore(), c.reads[i].MaxWriteTimestamp, int(request.MaxAttributeBytes)}
-		err := c.fillCached(v.buildCacheKey(encoded, limits), v, answer, func() error {
-			return w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(request.Principals) }, limits, answer)
-		})
-		if err == nil && c.reads[i].MinTimestamp == 0 && v.isHome(c.request.Org) {
-			var current *pb.Principals
-			current, err = w.resolvePrincipals(v.Catalog, c.request.User)
-			answer.MembershipTimestamp = new(current.GetMembershipTimestamp())
+		var current *pb.Principals
+		if c.reads[i].MinTimestamp == 0 && v.isHome(c.request.Org) {
+			if current, err = w.resolvePrincipals(v.Catalog, c.request.User); err != nil {
+				return err
+			}
 		}
+		err = c.fillCached(v.buildCacheKey(encoded, limits), v, answer, func() error {
+			return w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(cmp.Or(request.Principals, current)) }, limits, answer)
+		})
 		if err != nil {
 			return err
+		} else if request.Principals == nil {
+			answer.Principals, w.statistics = current, answer.Statistics
+		} else if current != nil {
+			answer.MembershipTimestamp = &current.MembershipTimestamp
 		}
-		answer.GenerationUuid = v.generation.GetSettings().Uuid
+		answer.GenerationUuid, answer.CatalogId = v.generation.GetSettings().Uuid, w.catalogIDOffset+v.CatalogNumber
 		// The hits of two partitions can be in one group, and would then not fill the page.
 		if answers[i], answer.Timestamp = answer, uint64(v.Clock); request.MinScore != nil && c.request.GroupBy == "" {
 			threshold.addAnswer(answer)
 		}
-		if request.PagePartitionCount == 0 || scoredCount.Add(1) < int64(len(answers)) {
+		if request.PagePartitionCount == 0 && request.Sample == nil || scoredCount.Add(1) < int64(len(answers)) {
 			return nil
 		}
-		return w.addEarlyTexts(answers, min(1, float64(len(answers))/float64(request.PagePartitionCount)))
+		return w.addEarlyTexts(request, answers)
 	})
 }
 
-// addEarlyTexts sets the texts of the hits that are probably on the page, to which answers contribute pageShare on average.
+// addEarlyTexts sets the texts of the hits that are probably on the page.
 // The router then needs no further round. It fetches any text that is missing.
-func (w *worker) addEarlyTexts(answers []*pb.SearchResponse, pageShare float64) error {
+func (w *worker) addEarlyTexts(request *pb.ScoreRequest, answers []*pb.SearchResponse) error {
 	var hits []*pb.Hit
 	for _, answer := range answers {
 		hits = append(hits, answer.Hits...)
 	}
 	slices.SortFunc(hits, document.CompareHits)
-	meanCount := float64(w.request.Limit) * pageShare
-	hits = hits[:min(len(hits), int(math.Ceil(meanCount+earlyTextDeviations*math.Sqrt(meanCount*(1-pageShare)))))]
+	if request.Sample != nil {
+		hits = w.selectProbableHits(hits, request.Sample)
+	} else {
+		pageShare := min(1, float64(len(answers))/float64(request.PagePartitionCount))
+		meanCount := float64(w.request.Limit) * pageShare
+		hits = hits[:min(len(hits), int(math.Ceil(meanCount+earlyTextDeviations*math.Sqrt(meanCount*(1-pageShare)))))]
+	}
 	for i := 0; i < len(answers) && len(hits) > 0; i++ {
 		err := w.addTextsUpTo(&w.views[i], answers[i].Hits, hits[len(hits)-1])
 		if apierror.HasCode(err, apierror.TooLarge) || apierror.HasCode(err, apierror.Overloaded) {
@@ -68,6 +97,24 @@ func (w *worker) addEarlyTexts(answers []*pb.SearchResponse, pageShare float64) 
 		}
 	}
 	return nil
+}
+
+// selectProbableHits returns the first of the call's sorted hits that may be on the page, by their ranks among themselves and sample.
+func (c *call) selectProbableHits(hits []*pb.Hit, sample *pb.PageSample) []*pb.Hit {
+	keyShare := 0.0
+	for i := range c.views {
+		keyShare += c.views[i].Keys.MeasureKeyShare(keyspace.HashName(c.request.Org))
+	}
+	unlikelyRank, betterCount := document.FindUnlikelyRank(int(c.request.Limit), sample.KeyShare+keyShare, maxTextMissChance*keyShare), 0
+	for i, hit := range hits {
+		for betterCount < len(sample.Scores) && sample.Scores[betterCount] > hit.Score {
+			betterCount++
+		}
+		if i+1+betterCount >= unlikelyRank {
+			return hits[:i]
+		}
+	}
+	return hits
 }
 
 // addTextsUpTo sets the texts of the hits of v that do not follow lastHit, and that have their attributes.

@@ -70,10 +70,9 @@ func (p *Partition) ListTables() (tables []Table) {
 				indexes[index.GetKey()] = index
 			}
 		}
-		_, lastHash := p.Keys.GetDocumentHashes(org.Hash)
 		for key, index := range indexes {
 			if current := view.FindStatisticsTable(uint64(key.ID), key.UUID); current != nil || view.Size.DocumentCount >= p.MinDocumentCount {
-				tables = append(tables, Table{Key{org.Name, key}, current, view, index, (float64(lastHash) + 1) / (1 << 64), p.MinDocumentCount})
+				tables = append(tables, Table{Key{org.Name, key}, current, view, index, p.Keys.MeasureKeyShare(org.Hash), p.MinDocumentCount})
 			}
 		}
 	}
