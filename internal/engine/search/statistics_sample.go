@@ -26,7 +26,7 @@ func (v *View) BuildStatisticsTable(documentShare float64, hashSeed uint64, yiel
 	if v.tableError != nil {
 		return nil, v.tableError
 	}
-	sample, sampledCount := map[uint64]sampledFrequencies{}, 0
+	sample, sampledCount, sampledChunkCount := map[uint64]sampledFrequencies{}, 0, 0.0
 	for _, s := range v.selectSampledSegments() {
 		// The counts include deleted documents, which are taken to resemble the others.
 		liveCount := len(s.ordinals) - len(s.deleted)
@@ -37,21 +37,27 @@ func (v *View) BuildStatisticsTable(documentShare float64, hashSeed uint64, yiel
 			sample[hash] = sampledFrequencies{sum.titles + liveShare*float32(counts.Titles), sum.chunks + liveShare*float32(counts.Chunks)}
 			yield()
 		})
-		if sampledCount += liveCount; err != nil {
+		if err != nil {
 			return nil, err
 		}
+		sampledCount += liveCount
+		sampledChunkCount += float64(liveShare) * float64(s.segment.GetTotals().Chunks)
 	}
 	scaleCount := func(count uint64) uint64 { return uint64(math.Round(float64(count) / documentShare)) }
 	table := &pb.StatisticsTable{
 		DocumentCount: scaleCount(v.counts.Documents), TitleTokenCount: scaleCount(v.counts.TitleTokens),
 		ChunkCount: scaleCount(v.counts.Chunks), ChunkTokenCount: scaleCount(v.counts.ChunkTokens), HashSeed: hashSeed,
 	}
-	floor, scale := findListedFloor(sample), float64(table.DocumentCount)/float64(max(sampledCount, 1))
-	encodeSampled := func(frequency float32) uint64 { return encodeFrequency(scale * float64(max(frequency, floor/2))) }
-	table.RareFrequency = decodeFrequency(encodeSampled(0))
+	titleScale, chunkScale := float64(table.DocumentCount)/float64(max(sampledCount, 1)), float64(table.ChunkCount)/max(sampledChunkCount, 1)
+	floor := findListedFloor(sample)
+	rareCode := encodeFrequency(titleScale * float64(floor) / 2)
+	encodeSampled := func(frequency float32, scale float64) uint64 {
+		return max(encodeFrequency(scale*float64(frequency)), rareCode)
+	}
+	table.RareFrequency = decodeFrequency(rareCode)
 	for hash, sum := range sample {
 		if sum.titles+sum.chunks >= floor {
-			table.Terms = append(table.Terms, hash|encodeSampled(sum.titles)<<frequencyCodeBits|encodeSampled(sum.chunks))
+			table.Terms = append(table.Terms, hash|encodeSampled(sum.titles, titleScale)<<frequencyCodeBits|encodeSampled(sum.chunks, chunkScale))
 		}
 	}
 	slices.Sort(table.Terms)

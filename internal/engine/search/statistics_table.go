@@ -46,6 +46,9 @@ func LookUpStatistics(q *queryplan.Plan, table *pb.StatisticsTable) Statistics {
 			statistics.TitleFrequencies[i] = decodeFrequency(table.Terms[index] >> frequencyCodeBits)
 			statistics.ChunkFrequencies[i] = decodeFrequency(table.Terms[index])
 		}
+		// An estimate, above all RareFrequency, can exceed the total.
+		statistics.TitleFrequencies[i] = min(statistics.TitleFrequencies[i], table.DocumentCount)
+		statistics.ChunkFrequencies[i] = min(statistics.ChunkFrequencies[i], table.ChunkCount)
 	}
 	return statistics
 }

@@ -86,3 +86,18 @@ func TestTableKeepsTheMostFrequentTermsWithinItsLimit(t *testing.T) {
 	require.LessOrEqual(t, len(table.Terms), maxTableTerms)
 	require.Equal(t, []uint64{2 * minListedFrequency}, LookUpStatistics(parseWords(scheme, "vpn"), table).ChunkFrequencies)
 }
+
+func TestTableKeepsATermsShareOfTheChunksAfterLongDocumentsAreDeleted(t *testing.T) {
+	scheme := mustParseScheme(t, analysis.BenchmarkSchemeJSON)
+	var documents []reference.Document
+	for i := range 200 {
+		documents = append(documents, reference.Document{ID: fmt.Sprint(i), Body: strings.Repeat([]string{"vpn ", "printer "}[i%2], 1+2000*(1-i/100))})
+	}
+	index := buildIndex(scheme, documents...)
+	for ordinal := range Ordinal(100) {
+		index.Remove(ordinal)
+	}
+	estimated := LookUpStatistics(parseWords(scheme, "vpn"), buildTable(t, index, 1))
+	require.EqualValues(t, 100, estimated.ChunkCount)
+	require.InDelta(t, 50, estimated.ChunkFrequencies[0], 1)
+}
