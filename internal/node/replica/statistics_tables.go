@@ -18,7 +18,7 @@ import (
 const (
 	// tableCheckInterval is also how long a follower leaves a missing table to its leader.
 	tableCheckInterval = 500 * time.Millisecond
-	// Every checksPerDocumentScan-th check looks for edits that keep the number of documents.
+	// Every checksPerDocumentScan-th check looks for the tables that have drifted by less than a factor of 2.
 	checksPerDocumentScan = 20
 	// The next attempt on a table waits tableRestFactor times as long as the last one took.
 	tableRestFactor = 4

@@ -5,7 +5,6 @@ package statistics
 import (
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -79,17 +78,20 @@ func (p *Partition) ListTables() (tables []Table) {
 	return tables
 }
 
-// IsDue reports whether t is missing, unused or has drifted. It sees the edits that keep the number of documents only with scansDocuments.
+// IsDue reports whether t is missing, unused or has drifted. Without scansDocuments, it sees only that their number has doubled or halved.
+// A bulk load that built a table for each tenth would spend 6% of its CPU time on them.
 func (t *Table) IsDue(scansDocuments bool) bool {
 	if t.Current == nil || t.index == nil {
 		return true
 	}
 	liveCount, builtCount := float64(t.view.Size.DocumentCount), float64(t.Current.DocumentCount)*t.keyShare
 	keptCount := min(liveCount, builtCount)
-	if scansDocuments && uint64(t.view.TextRevision) > t.Current.TextRevision {
+	if !scansDocuments {
+		return max(liveCount, builtCount) > 2*keptCount
+	} else if uint64(t.view.TextRevision) > t.Current.TextRevision {
 		keptCount = min(keptCount, float64(countTextsUpTo(t.view, keyspace.Timestamp(t.Current.TextRevision))))
 	}
-	return math.Max(liveCount, builtCount)-keptCount > maxChangedShare*builtCount
+	return max(liveCount, builtCount)-keptCount > maxChangedShare*builtCount
 }
 
 func countTextsUpTo(view *catalog.View, timestamp keyspace.Timestamp) (textCount int) {
