@@ -73,7 +73,7 @@ func relayStream(destination io.WriteCloser, source io.Reader, getDirection func
 
 func waitUntilDeliverable(readTime time.Time, getDirection func(*Plan) Direction) {
 	for {
-		plan := currentPlan.Load()
+		plan := GetState().plan.Load()
 		var delayElapsed <-chan time.Time
 		if direction := getDirection(&plan.Plan); !direction.Blocked {
 			remaining := direction.Delay - time.Since(readTime)

@@ -16,7 +16,7 @@ const maxMeasurementAge = 100 * time.Millisecond
 // statBlockBytes is the unit of syscall.Stat_t.Blocks.
 const statBlockBytes = 512
 
-var diskSpace struct {
+type diskMeasurement struct {
 	mutex           sync.Mutex
 	plan            *Plan // that usedBytes was measured for
 	measurementTime time.Time
@@ -29,6 +29,7 @@ func reserveDiskSpace(plan *Plan, growthBytes int64) bool {
 	if growthBytes <= 0 {
 		return true
 	}
+	diskSpace := &GetState().diskSpace
 	diskSpace.mutex.Lock()
 	defer diskSpace.mutex.Unlock()
 	hasSpace := func() bool { return diskSpace.usedBytes+growthBytes <= plan.DiskCapacityBytes }

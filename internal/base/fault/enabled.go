@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -17,10 +18,34 @@ type loadedPlan struct {
 	replaced chan struct{} // closed when another plan takes effect
 }
 
-var currentPlan atomic.Pointer[loadedPlan]
+// State holds the faults of one process.
+type State struct {
+	plan atomic.Pointer[loadedPlan]
+	// writeBuffers maps a fileID to its *writeBuffer.
+	writeBuffers sync.Map
+	diskSpace    diskMeasurement
+}
+
+// NewState returns the state of a healthy process.
+func NewState() *State {
+	s := &State{}
+	s.plan.Store(&loadedPlan{replaced: make(chan struct{})})
+	return s
+}
+
+var ownState = NewState()
+
+// GetState returns the state of the calling goroutine's process. The simulator, which has several, replaces it.
+var GetState = func() *State { return ownState }
+
+// SetPlan puts plan into effect.
+func (s *State) SetPlan(plan Plan) { s.loadPlanFile(planFile{Plan: plan}) }
+
+func (s *State) loadPlanFile(file planFile) {
+	close(s.plan.Swap(&loadedPlan{planFile: file, replaced: make(chan struct{})}).replaced)
+}
 
 func init() {
-	currentPlan.Store(&loadedPlan{replaced: make(chan struct{})})
 	path := os.Getenv(PlanFileVariable)
 	if path == "" {
 		return
@@ -37,7 +62,7 @@ func init() {
 // nothing. Any other failure panics, because a test must not run without the faults that it set.
 func reloadPlan(path string) {
 	file, err := readPlanFile(path)
-	if err == nil && file.ID != currentPlan.Load().ID {
+	if err == nil && file.ID != GetState().plan.Load().ID {
 		setPlan(file)
 		err = replaceFile(path+acknowledgeSuffix, []byte(file.ID))
 	}
@@ -46,11 +71,9 @@ func reloadPlan(path string) {
 	}
 }
 
-func setPlan(file planFile) {
-	close(currentPlan.Swap(&loadedPlan{planFile: file, replaced: make(chan struct{})}).replaced)
-}
+func setPlan(file planFile) { GetState().loadPlanFile(file) }
 
-func getPlan() *Plan { return &currentPlan.Load().Plan }
+func getPlan() *Plan { return &GetState().plan.Load().Plan }
 
 // IsEnabled reports whether this binary was built with the tag "faults".
 const IsEnabled = true

@@ -4,7 +4,7 @@ package fault
 
 // InjectBug activates bug in this process, for a test that runs no other in parallel.
 func InjectBug(bug Bug) (restorePlan func()) {
-	previous := currentPlan.Load().planFile
+	previous := GetState().plan.Load().planFile
 	setPlan(planFile{Plan: Plan{Bugs: []Bug{bug}}})
 	return func() { setPlan(previous) }
 }

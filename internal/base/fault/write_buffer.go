@@ -44,12 +44,10 @@ type writeBuffer struct {
 	writes []bufferedWrite
 }
 
-var writeBuffers sync.Map // fileID to *writeBuffer
-
 // lockWriteBuffer returns the buffer of id with its mutex held, or nil if id has none.
 func lockWriteBuffer(id fileID) *writeBuffer {
 	for {
-		value, exists := writeBuffers.Load(id)
+		value, exists := GetState().writeBuffers.Load(id)
 		if !exists {
 			return nil
 		}
@@ -64,7 +62,7 @@ func lockWriteBuffer(id fileID) *writeBuffer {
 
 // getBufferedSize returns the size of a file including its unsynced writes.
 func getBufferedSize(info fs.FileInfo) int64 {
-	if value, exists := writeBuffers.Load(getFileID(info)); exists {
+	if value, exists := GetState().writeBuffers.Load(getFileID(info)); exists {
 		return max(info.Size(), value.(*writeBuffer).endOffset.Load())
 	}
 	return info.Size()
@@ -89,7 +87,7 @@ func createWriteBuffer(file *faultyFile) error {
 		return fmt.Errorf("duplicate the descriptor of inode %d: %w", file.id.inode, err)
 	}
 	buffer := &writeBuffer{file: os.NewFile(uintptr(descriptor), "write buffer")}
-	if _, exists := writeBuffers.LoadOrStore(file.id, buffer); exists {
+	if _, exists := GetState().writeBuffers.LoadOrStore(file.id, buffer); exists {
 		return buffer.file.Close()
 	}
 	time.AfterFunc(writebackDelay, func() {
@@ -125,7 +123,7 @@ func (b *writeBuffer) flushFile(id fileID) error {
 			return err
 		}
 	}
-	writeBuffers.Delete(id)
+	GetState().writeBuffers.Delete(id)
 	file := b.file
 	b.file, b.writes = nil, nil
 	return file.Close()

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"encoding/base32"
 	"encoding/base64"
 	"encoding/binary"
 	"os"
@@ -149,9 +150,16 @@ func (j *injection) writeFiller() error {
 		}
 		// Concurrent faults may fail the write, which only makes a snapshot less likely.
 		_, _ = j.api.PutDocument(ctx, fillerOrg, "attachment",
-			client.Document{Version: time.Now().UnixNano(), Body: base64.StdEncoding.EncodeToString(data)})
+			client.Document{Version: time.Now().UnixNano(), Body: j.schedule.encodeFiller(data)})
 	}
 	return nil
+}
+
+func (s Schedule) encodeFiller(data []byte) string {
+	if s.HasWordlessFiller {
+		return base32.NewEncoding(" !\"#$%&'()*+,-./:;<>?@[\\]^`{|}~\t").EncodeToString(data)
+	}
+	return base64.StdEncoding.EncodeToString(data)
 }
 
 // disableNodeWhileIdle stops the traffic, so that the node fails while its groups send no heartbeats.

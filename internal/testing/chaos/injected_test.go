@@ -40,10 +40,10 @@ var injectedDefects = []injectedDefect{
 }
 
 // runScript fails the test unless script reaches its end, and no process fails.
-func runScript(t *testing.T, script func(*defectScript) error, bugs []fault.Bug) *Result {
+func runScript(t *testing.T, config Config, script func(*defectScript) error, bugs []fault.Bug) *Result {
 	// Starting a log file syncs the previous one, which would hide fault.AcknowledgeBeforeSync. An audit would repair a defect
 	// before the checker sees it.
-	config := Config{Binary: testcluster.GetBinary(t), Directory: t.TempDir(), logRetentionMiB: 512, auditInterval: 10_000 * time.Hour}
+	config.logRetentionMiB, config.auditInterval = 512, 10_000*time.Hour
 	schedule := Schedule{
 		Seed: 1, NodeCount: 3, PartitionCount: 2, LargestOrgPartitionCount: 2, DocumentCount: 600,
 		LosesUnsyncedWrites: true, DeadNodeTimeout: time.Hour, HotReadsPerSecond: 1000,
@@ -58,10 +58,28 @@ func runScript(t *testing.T, script func(*defectScript) error, bugs []fault.Bug)
 	return result
 }
 
+func (d injectedDefect) getName() string { return string(d.bugs[len(d.bugs)-1]) }
+
+func (d injectedDefect) checkControl(t *testing.T, config Config) {
+	if control := runScript(t, config, d.script, nil); !control.IsPassed() {
+		t.Errorf("without the defect: %s", control.FormatText())
+	}
+}
+
+func (d injectedDefect) checkDetection(t *testing.T, config Config) *Result {
+	result := runScript(t, config, d.script, d.bugs)
+	for _, rule := range d.expectedRules {
+		if result.Report.GetRule(rule).ViolationCount == 0 {
+			t.Errorf("expected a violation of %s:\n%s", rule, result.FormatText())
+		}
+	}
+	return result
+}
+
 func TestCheckerDetectsInjectedDefect(t *testing.T) {
 	t.Parallel()
 	for _, defect := range injectedDefects {
-		t.Run(string(defect.bugs[len(defect.bugs)-1]), func(t *testing.T) {
+		t.Run(defect.getName(), func(t *testing.T) {
 			if defect.bugs[0] != fault.AcknowledgeBeforeSync && defect.bugs[0] != fault.IgnoreMemberRemovals {
 				testcluster.MarkLongTest(t)
 			}
@@ -70,15 +88,9 @@ func TestCheckerDetectsInjectedDefect(t *testing.T) {
 			} else {
 				testcluster.RunInParallel(t)
 			}
-			if control := runScript(t, defect.script, nil); !control.IsPassed() {
-				t.Errorf("without the defect: %s", control.FormatText())
-			}
-			result := runScript(t, defect.script, defect.bugs)
-			for _, rule := range defect.expectedRules {
-				if result.Report.GetRule(rule).ViolationCount == 0 {
-					t.Errorf("expected a violation of %s:\n%s", rule, result.FormatText())
-				}
-			}
+			config := Config{Binary: testcluster.GetBinary(t), Directory: t.TempDir()}
+			defect.checkControl(t, config)
+			result := defect.checkDetection(t, config)
 			// Every rule needs a defect, including one that is added to the checker later.
 			for _, rule := range result.Report.Rules {
 				if !slices.ContainsFunc(injectedDefects, func(other injectedDefect) bool { return slices.Contains(other.expectedRules, rule.Rule) }) {

@@ -11,13 +11,9 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
-	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/testing/history"
 	"github.com/genswitch/genswitch/internal/testing/workload"
 )
-
-// process is a node or a router.
-type process = *localcluster.Process
 
 // injection is one step in execution. It belongs to one goroutine.
 type injection struct {

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
 
 func TestDamageExcusesCorruptionOnlyOnItsNode(t *testing.T) {
@@ -15,7 +13,7 @@ func TestDamageExcusesCorruptionOnlyOnItsNode(t *testing.T) {
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "logs"), 0o700))
 	damagedPath, otherPath := filepath.Join(directory, "logs/node1.log"), filepath.Join(directory, "logs/node2.log")
 	report := []byte(`level=ERROR msg="rejoining under a new identity" cause="store is corrupt"`)
-	r.markNodeDamaged(&localcluster.Process{LogPath: damagedPath})
+	r.markNodeDamaged(&clusterProcess{LogPath: damagedPath})
 	require.NoError(t, os.WriteFile(damagedPath, report, 0o600))
 	require.NoError(t, (&Result{}).scanLogs(directory, r.isNodeDamaged))
 	require.NoError(t, os.WriteFile(otherPath, report, 0o600))

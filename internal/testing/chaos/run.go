@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +16,6 @@ import (
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/fault"
-	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
 	"github.com/genswitch/genswitch/internal/testing/history"
 	"github.com/genswitch/genswitch/internal/testing/workload"
@@ -31,7 +28,6 @@ const (
 	orgCount          = 8
 	meanDocumentBytes = 2000
 	maxDocumentBytes  = 32 << 10
-	exitLogTailBytes  = 2048
 
 	historyFileName = "history"
 	logFileName     = "chaos.log"
@@ -60,6 +56,8 @@ type Config struct {
 	logRetentionMiB int
 	// auditInterval is 3 s by default.
 	auditInterval time.Duration
+	// startSimulatedCluster, unless it is nil, replaces Binary.
+	startSimulatedCluster clusterStarter
 }
 
 // run is one schedule in execution.
@@ -70,7 +68,7 @@ type run struct {
 	// abort ends the run with a failure.
 	abort context.CancelCauseFunc
 
-	cluster  *localcluster.Cluster
+	cluster  *cluster
 	api      *client.Client
 	workload *workload.Workload
 	repairs  *workload.Repairs
@@ -164,24 +162,7 @@ func (r *run) startCluster(ctx context.Context, config Config) error {
 	splitOrgs := map[string]int{largestOrg: s.LargestOrgPartitionCount}
 	maps.Copy(splitOrgs, s.RepairedOrgs)
 	var err error
-	r.cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary:         config.Binary,
-		DataDirectory:  filepath.Join(r.directory, clusterName),
-		NodeCount:      s.NodeCount,
-		PartitionCount: s.PartitionCount,
-		SplitOrgs:      splitOrgs,
-		NodeArguments: []string{
-			"--log-retention-mib", strconv.Itoa(max(config.logRetentionMiB, 1)), "--audit-interval", cmp.Or(config.auditInterval, 3*time.Second).String(),
-			"--table-documents", strconv.Itoa(config.TableDocumentCount),
-		},
-		SpareNodeCount: 1,
-		InitArguments: append(s.getSplitArguments(),
-			"--dead-node-timeout", s.DeadNodeTimeout.String(), "--hot-reads-per-second", strconv.Itoa(s.HotReadsPerSecond)),
-		EnableFaults: true,
-		OnExit: func(exited process, err error) {
-			r.abort(fmt.Errorf("%s exited by itself (%w); its log ends with:\n%s", exited.Name, err, exited.ReadLogTail(exitLogTailBytes)))
-		},
-	})
+	r.cluster, err = config.getClusterStarter()(ctx, s, config.newLayout(filepath.Join(r.directory, clusterName), splitOrgs, r.abort))
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
@@ -259,7 +240,7 @@ func (r *run) releaseCluster() (err error) {
 	}
 	if r.cluster != nil {
 		r.api.Close()
-		err = errors.Join(err, applyConcurrently(r.cluster.GetProcesses(), process.Kill), r.cluster.Stop(), localcluster.RemoveMarks(r.cluster.Directory))
+		err = errors.Join(err, applyConcurrently(r.cluster.GetProcesses(), process.Kill), r.cluster.release())
 	}
 	return err
 }

@@ -56,6 +56,8 @@ type Schedule struct {
 	RepairedOrgs map[string]int
 	// SharingJobCount is the number of further main jobs, whose schemes have overrides and share indexes.
 	SharingJobCount int
+	// HasWordlessFiller makes the large writes, which truncate logs, cheap to index.
+	HasWordlessFiller bool
 }
 
 // Erasure is the erasure of an organization at Offset from the start of Phase.

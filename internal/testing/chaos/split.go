@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"errors"
-	"strconv"
 	"time"
 
 	"github.com/genswitch/genswitch/client"
@@ -15,12 +14,12 @@ const (
 	maxSplitCrashDelay = 40 * time.Millisecond
 )
 
-// getSplitArguments makes a third of the runs split by size, during the load.
-func (s Schedule) getSplitArguments() []string {
+// getSplitDocumentCount makes a third of the runs split by size, during the load. 0 stands for the default.
+func (s Schedule) getSplitDocumentCount() int {
 	if s.Seed%3 != 0 {
-		return nil
+		return 0
 	}
-	return []string{"--split-documents", strconv.Itoa(s.DocumentCount / 5)}
+	return s.DocumentCount / 5
 }
 
 // drawSplit returns a call that splits an organization. Another step may make it unavailable.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
@@ -36,6 +37,8 @@ type firstLine struct {
 // Recorder writes a history file and owns its clock. It is safe for concurrent use.
 type Recorder struct {
 	origin time.Time
+	// lastTime is the highest result of GetTime.
+	lastTime atomic.Int64
 
 	mutex      sync.Mutex
 	file       *os.File
@@ -58,8 +61,16 @@ func NewRecorder(path string, header Header) (*Recorder, error) {
 	return r, nil
 }
 
-// GetTime reads the history's monotonic clock.
-func (r *Recorder) GetTime() Time { return time.Since(r.origin) }
+// GetTime reads the history's monotonic clock. Its results differ even if virtual time stands still, since the checker takes
+// two calls that meet at one instant for concurrent.
+func (r *Recorder) GetTime() Time {
+	for {
+		last := r.lastTime.Load()
+		if now := max(time.Since(r.origin), Time(last+1)); r.lastTime.CompareAndSwap(last, int64(now)) {
+			return now
+		}
+	}
+}
 
 // AddRecord appends record and retains nothing of it. Close reports any failure.
 func (r *Recorder) AddRecord(record Record) { r.writeLine(&record) }

@@ -24,7 +24,7 @@ func TestEachCoreHasOneHolder(t *testing.T) {
 }
 
 func TestWorkerThatGetsNoCPUIsReleased(t *testing.T) {
-	processID := startTestWorker(t).process.Process.Pid
+	processID := startTestWorker(t).processID
 	pinUntilStarved(t.Context(), processID)
 	var expected, actual unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(0, &expected))

@@ -80,7 +80,7 @@ func measureWorker(b *testing.B, scheme string, units [][]orgText, textBytes int
 				indexBytes += entry.Segment.GetSize()
 			}
 		}
-		process, err := procfs.NewProc(worker.process.Process.Pid)
+		process, err := procfs.NewProc(worker.processID)
 		require.NoError(b, err)
 		status, err := process.Stat()
 		require.NoError(b, err)

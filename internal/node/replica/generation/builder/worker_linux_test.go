@@ -19,9 +19,9 @@ const parentVariable = "GENSWITCH_TEST_WORKER_PARENT"
 func TestWorkerDiesWithItsParent(t *testing.T) {
 	if os.Getenv(parentVariable) != "" {
 		// Like a starved worker, a stopped one does not see the end of its input.
-		process := startTestWorker(t).process.Process
-		require.NoError(t, process.Signal(syscall.SIGSTOP))
-		fmt.Fprintln(os.Stderr, process.Pid)
+		processID := startTestWorker(t).processID
+		require.NoError(t, syscall.Kill(processID, syscall.SIGSTOP))
+		fmt.Fprintln(os.Stderr, processID)
 		time.Sleep(time.Minute)
 		return
 	}
