@@ -170,7 +170,8 @@ func compareRanks(a, b Hit) int {
 }
 
 func (x *Index) computeIDF(term string, s statistics) float64 {
-	n, df := float64(s.passageCount), float64(s.documentFrequencies[term])
+	// The estimate of a table can exceed the number of passages, which then counts as that high.
+	n, df := float64(max(s.passageCount, s.documentFrequencies[term])), float64(s.documentFrequencies[term])
 	if x.scheme.Scorer.Type == analysis.ScorerBM25 {
 		return math.Log(1 + (n-df+0.5)/(df+0.5))
 	}
