@@ -195,14 +195,12 @@ func (r *engineRun) measureQueries(ctx context.Context, scheme *analysis.Scheme,
 		}
 		figures = append(figures, fmt.Sprintf("%s_per_cpu_second=%.0f %[1]s_mean_hits=%.3[3]f", queryType, queryCount/cpuTime.Seconds(), hitCount/queryCount))
 	}
-	indexBytes, extendedBytes := 0, 0
+	indexBytes := 0
 	for _, index := range indexes {
 		for s := range index.GetView().GetSegments() {
-			if indexBytes += s.GetSize(); s.IsExtended() {
-				extendedBytes += s.GetSize()
-			}
+			indexBytes += s.GetSize()
 		}
 	}
-	return fmt.Sprintf("%s index_mb=%.0f extended_mb=%.0f",
-		strings.Join(figures, " "), float64(indexBytes)/bytesPerMegabyte, float64(extendedBytes)/bytesPerMegabyte), nil
+	return fmt.Sprintf("%s index_mb=%.0f",
+		strings.Join(figures, " "), float64(indexBytes)/bytesPerMegabyte), nil
 }

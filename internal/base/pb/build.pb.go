@@ -7,11 +7,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -780,10 +781,9 @@ func (x *OrgTexts) GetEndIndex() uint32 {
 
 // The fields of segment.MergeInput.
 type MergeInputOptions struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Deleted        []uint32               `protobuf:"varint,1,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
-	AudienceKeys   []uint32               `protobuf:"fixed32,2,rep,packed,name=audience_keys,json=audienceKeys,proto3" json:"audience_keys,omitempty"`
-	NeedsExtension bool                   `protobuf:"varint,3,opt,name=needs_extension,json=needsExtension,proto3" json:"needs_extension,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Deleted      []uint32               `protobuf:"varint,1,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
+	AudienceKeys []uint32               `protobuf:"fixed32,2,rep,packed,name=audience_keys,json=audienceKeys,proto3" json:"audience_keys,omitempty"`
 	// JSON.
 	Scorer        []byte `protobuf:"bytes,4,opt,name=scorer,proto3" json:"scorer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -832,13 +832,6 @@ func (x *MergeInputOptions) GetAudienceKeys() []uint32 {
 		return x.AudienceKeys
 	}
 	return nil
-}
-
-func (x *MergeInputOptions) GetNeedsExtension() bool {
-	if x != nil {
-		return x.NeedsExtension
-	}
-	return false
 }
 
 func (x *MergeInputOptions) GetScorer() []byte {
@@ -1017,12 +1010,11 @@ const file_build_proto_rawDesc = "" +
 	"\tis_paging\x18i \x01(\bR\bisPaging\"9\n" +
 	"\bOrgTexts\x12\x10\n" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12\x1b\n" +
-	"\tend_index\x18\x02 \x01(\rR\bendIndex\"\x93\x01\n" +
+	"\tend_index\x18\x02 \x01(\rR\bendIndex\"p\n" +
 	"\x11MergeInputOptions\x12\x18\n" +
 	"\adeleted\x18\x01 \x03(\rR\adeleted\x12#\n" +
-	"\raudience_keys\x18\x02 \x03(\aR\faudienceKeys\x12'\n" +
-	"\x0fneeds_extension\x18\x03 \x01(\bR\x0eneedsExtension\x12\x16\n" +
-	"\x06scorer\x18\x04 \x01(\fR\x06scorer\"+\n" +
+	"\raudience_keys\x18\x02 \x03(\aR\faudienceKeys\x12\x16\n" +
+	"\x06scorer\x18\x04 \x01(\fR\x06scorerJ\x04\b\x03\x10\x04\"+\n" +
 	"\x0fDocumentNumbers\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\rR\anumbers\"o\n" +
 	"\fBuilderReply\x12\x14\n" +

@@ -7,10 +7,11 @@ package pb
 import (
 	binary "encoding/binary"
 	fmt "fmt"
+	io "io"
+
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	io "io"
 )
 
 const (
@@ -281,7 +282,6 @@ func (m *MergeInputOptions) CloneVT() *MergeInputOptions {
 		return (*MergeInputOptions)(nil)
 	}
 	r := new(MergeInputOptions)
-	r.NeedsExtension = m.NeedsExtension
 	if rhs := m.Deleted; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -733,9 +733,6 @@ func (this *MergeInputOptions) EqualVT(that *MergeInputOptions) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.NeedsExtension != that.NeedsExtension {
-		return false
 	}
 	if string(this.Scorer) != string(that.Scorer) {
 		return false
@@ -1527,16 +1524,6 @@ func (m *MergeInputOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
-	if m.NeedsExtension {
-		i--
-		if m.NeedsExtension {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if len(m.AudienceKeys) > 0 {
 		i = protohelpers.EncodePackedFixed32(dAtA, i, m.AudienceKeys)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AudienceKeys)*4))
@@ -1933,9 +1920,6 @@ func (m *MergeInputOptions) SizeVT() (n int) {
 	}
 	if len(m.AudienceKeys) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AudienceKeys)*4)) + len(m.AudienceKeys)*4
-	}
-	if m.NeedsExtension {
-		n += 2
 	}
 	l = len(m.Scorer)
 	if l > 0 {
@@ -3848,26 +3832,6 @@ func (m *MergeInputOptions) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AudienceKeys", wireType)
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NeedsExtension", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.NeedsExtension = bool(v != 0)
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Scorer", wireType)

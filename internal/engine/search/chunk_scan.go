@@ -22,7 +22,7 @@ const (
 	chunksPerCandidate = 128
 )
 
-// chunkScan sums the weights of a window of an extended segment, in each title and chunk. Those sums bound a score to a few percent.
+// chunkScan sums the weights of a window in each title and chunk. Those sums bound a score to a few percent.
 type chunkScan struct {
 	documentRange
 	// base is the first chunk of sums, which holds whole blocks. The chunks from firstChunk to endChunk are valid.
@@ -97,19 +97,19 @@ func (s *windowScanner) selectRemaining() {
 	totalBound := sumBounds(s.lists)
 	for _, list := range s.lists {
 		// The sums rule out the documents without a term that the threshold needs.
-		if list.isRequired && len(s.lists) > 1 && totalBound-list.bound >= s.getMinTermScore() && !c.remaining.IsEmpty() {
-			c.remaining.RetainAll(c.presence.findPresent(s.source.segment, list.Postings, c.documentRange, c.remaining))
+		if list.isRequired && totalBound-list.bound >= s.getMinTermScore() && !c.remaining.IsEmpty() {
+			c.remaining.RetainAll(c.presence.findPresent(s.source.segment, list, c.documentRange, c.remaining))
 		}
 	}
 	for _, index := range s.query.ExcludedTerms {
 		if postings := &s.postings[index]; postings.Levels != nil {
-			c.remaining.RemoveAll(c.presence.findPresent(s.source.segment, postings, c.documentRange, c.remaining))
+			c.remaining.RemoveAll(c.presence.findPresent(s.source.segment, &termList{Postings: postings}, c.documentRange, c.remaining))
 		}
 	}
 }
 
 // findPresent returns the documents of a range that have a term, from its first on. It need only be right for those of selected.
-func (c *presenceFinder) findPresent(s *segment.Segment, postings *segment.Postings, documents documentRange, selected documentSet) documentSet {
+func (c *presenceFinder) findPresent(s *segment.Segment, postings *termList, documents documentRange, selected documentSet) documentSet {
 	c.present = resetSlice(c.present, len(selected))
 	if postings.Levels != nil {
 		for i, word := range selected {
@@ -165,10 +165,10 @@ func (c *chunkScan) getMarkedSums() []uint16 {
 	return c.sums[c.firstChunk&^63-c.base : (c.endChunk+63)&^63-c.base]
 }
 
-// sumsTitlesByLevel reports whether a term of a long query is in so many titles that rounding their weights pays.
+// sumsTitlesByLevel reports whether a term is in so many titles that rounding their weights pays.
 func (s *windowScanner) sumsTitlesByLevel(list *termList) bool {
 	const documentsPerChampion = 16
-	return len(s.lists) > maxSteppedTermCount && list.Levels != nil && list.Champions.GetCount()*documentsPerChampion > len(s.source.ordinals)
+	return list.Levels != nil && list.Champions.GetCount()*documentsPerChampion > len(s.source.ordinals)
 }
 
 // sumTitles adds the weights of list in titles to the window's sums.

@@ -10,8 +10,6 @@ import (
 const (
 	// Seeking a deleted document costs as much as decoding positionsPerDelete positions.
 	positionsPerDelete = 48
-	// It also costs as much as counting chunksPerDelete elements of a chunk list.
-	chunksPerDelete = 256
 	// Up to maxSearchedDeletes deleted documents are searched for among the positions. For more, the positions' documents are found.
 	maxSearchedDeletes = 96
 )
@@ -59,7 +57,7 @@ func (c *deadCounter) countLivePostings(segments []snapshot, termIndex int) (liv
 	return live
 }
 
-// recountChanges reads the headers of c.changes, and finishes those that cost less from the start than from their entries.
+// recountChanges reads the headers of c.changes, and removes those that need no counting.
 func (c *deadCounter) recountChanges() {
 	for i := range c.changes {
 		change := &c.changes[i]
@@ -67,21 +65,10 @@ func (c *deadCounter) recountChanges() {
 		change.postings.ReadHeader(change.source.segment, change.cached.location)
 		if change.cached.deleteCount == notCounted || len(change.source.deleted) == 0 {
 			change.cached.setLiveCounts(change.postings.Counts, 0)
-			change.postings.ChunkList.Prefetch()
 		}
 	}
 	c.changes = slices.DeleteFunc(c.changes, func(change deadCountChange) bool {
-		s, postings, live := change.source, change.postings, change.postings.Counts
-		distance := max(len(s.deleted)-int(change.cached.deleteCount), int(change.cached.deleteCount)-len(s.deleted))
-		if !s.segment.IsExtended() || distance*chunksPerDelete < int(live.Chunks+live.Titles) {
-			return distance == 0
-		}
-		postings.RequireCounted()
-		s.dead.readSets(s, func(documents, chunks documentSet) {
-			live.Subtract(segment.TermCounts{Titles: postings.Champions.CountTitles(documents), Chunks: postings.ChunkList.CountChunks(chunks)})
-		})
-		change.cached.setLiveCounts(live, len(s.deleted))
-		return true
+		return len(change.source.deleted) == int(change.cached.deleteCount)
 	})
 }
 

@@ -1,40 +1,29 @@
 package search
 
-import (
-	"sync"
+import "sync"
 
-	"github.com/genswitch/genswitch/internal/engine/segment"
-)
-
-// deadSets has bitmaps of the documents and chunks in a prefix of a segment's delete list. Each reader moves the end
+// deadSet is a bitmap of the documents in a prefix of a segment's delete list. Each reader moves the end
 // of that prefix to its own view's, which is seldom more than a few deletes away. It is safe for concurrent use.
-type deadSets struct {
+type deadSet struct {
 	mutex     sync.Mutex
 	deleted   []uint32
 	documents documentSet // nil until the first read
-	chunks    documentSet // empty unless the segment is extended
 }
 
-// readSets calls read with the dead documents and chunks of source. The segment must be readable.
-func (d *deadSets) readSets(source *snapshot, read func(documents, chunks documentSet)) {
+// removeDead removes the dead documents of s from documents.
+func (s *snapshot) removeDead(documents documentSet) {
+	d := &s.dead
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	s := source.segment
 	if d.documents == nil {
-		d.documents.ResetEmpty(s.GetDocumentCount())
-		d.chunks.ResetEmpty(int(s.GetChunkCount()+segment.ChunkBlockSize-1) &^ (segment.ChunkBlockSize - 1))
+		d.documents.ResetEmpty(len(s.ordinals))
 	}
-	common := min(len(d.deleted), len(source.deleted))
-	for _, changed := range [...][]uint32{d.deleted[common:], source.deleted[common:]} {
+	common := min(len(d.deleted), len(s.deleted))
+	for _, changed := range [...][]uint32{d.deleted[common:], s.deleted[common:]} {
 		for _, document := range changed {
-			if d.documents.FlipBit(document); !s.IsExtended() {
-				continue
-			}
-			for chunk, end := s.GetFirstChunk(document), s.GetFirstChunk(document+1); chunk < end; chunk++ {
-				d.chunks.FlipBit(chunk)
-			}
+			d.documents.FlipBit(document)
 		}
 	}
-	d.deleted = source.deleted
-	read(d.documents, d.chunks)
+	d.deleted = s.deleted
+	documents.RemoveAll(d.documents)
 }

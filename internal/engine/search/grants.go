@@ -218,7 +218,7 @@ func (s *planner) removeImplausible(documents documentSet) {
 		documents.RetainAll(mask)
 	}
 	if len(s.source.deleted) > 0 {
-		s.source.dead.readSets(s.source, func(dead, _ documentSet) { documents.RemoveAll(dead) })
+		s.source.removeDead(documents)
 	}
 }
 

@@ -61,9 +61,9 @@ func TestSearchesOfReadableRangesFindEachNewGrant(t *testing.T) {
 		documents[i], ordinals[i] = generateDocument(random, fmt.Sprint(i)), Ordinal(i)
 	}
 	base := buildIndex(scheme, documents...).GetView()
-	extended := NewIndex()
-	extended.Add(extendSegment(t, base.sources[0]), ordinals)
-	for _, view := range []*View{base, extended.GetView()} {
+	credited := NewIndex()
+	credited.Add(base.sources[0], ordinals)
+	for _, view := range []*View{base, grantChunkCredit(credited.GetView())} {
 		grants := &testGrants{grant.Snapshot{Version: 1, Sets: make([]grant.Set, 1)}, make([]bool, documentCount)}
 		set := &grants.Sets[0]
 		for ordinal := range uint32(documentCount) {

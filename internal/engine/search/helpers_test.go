@@ -138,11 +138,12 @@ func buildIndex(scheme *analysis.Scheme, documents ...reference.Document) *Index
 	return index
 }
 
-func extendSegment(t testing.TB, s *segment.Segment) *segment.Segment {
-	t.Helper()
-	extended, _, err := segment.Merge([]segment.MergeInput{{Segment: s, NeedsExtension: true}})
-	require.NoError(t, err)
-	return extended
+// grantChunkCredit lets searches derive every chunk list of the segments of view.
+func grantChunkCredit(view *View) *View {
+	for _, source := range view.segments {
+		source.chunkCredit.Store(1 << 50)
+	}
+	return view
 }
 
 // copyToFile returns a file-backed copy of s, in which the bytes that no reader has required are random.

@@ -27,10 +27,14 @@ const NoOrdinal Ordinal = math.MaxUint32
 type membership struct {
 	ordinals      []Ordinal // by document; immutable
 	deleteNumbers deleteNumbers
-	dead          deadSets
+	dead          deadSet
 	idOrder       atomic.Pointer[[]uint32] // see getIDOrder
-	// searchWork is the work of all searches, as far as an extended segment would save it.
+	// searchWork is the work of all searches with another scorer than that of the segment's impacts.
 	searchWork atomic.Int64
+	// chunkCredit is the work that searches may still spend on deriving chunk lists.
+	chunkCredit atomic.Int64
+	// hasDeepOverlap means that segment.NewChunkLocator has returned nil.
+	hasDeepOverlap atomic.Bool
 }
 
 // indexID is unique in the process. membershipID numbers the segments of one index, from 1.
@@ -117,8 +121,6 @@ type Index struct {
 	// lastCheckedLookupCount is the last count of lookups at which planCostBasedMerge found no merge.
 	lastCheckedLookupCount uint64
 	maxMergeBytes          int
-	// extendedLookupRate is the lookups a second that caused the last extension.
-	extendedLookupRate float64
 }
 
 // NewIndex returns an empty index.
@@ -216,9 +218,7 @@ func (x *Index) GetView() *View {
 			if m != nil {
 				x.view.segments = append(x.view.segments, m.snapshot)
 				x.view.sources, x.view.slots = append(x.view.sources, m.segment), append(x.view.slots, m.slot)
-				if x.view.counts.Add(m.live); m.segment.IsExtended() {
-					x.view.extendedCount += m.live.Documents
-				}
+				x.view.counts.Add(m.live)
 				x.view.tableError = cmp.Or(x.view.tableError, m.tableError)
 			}
 		}
@@ -257,7 +257,7 @@ func (x *Index) attachMember(m *member) {
 	x.lastMembershipID++
 	m.id = x.lastMembershipID
 	m.firstLookupCount = x.lookups.count.Load()
-	m.load = searchLoad{startTime: time.Now(), startLookupCount: m.firstLookupCount}
+	m.load = searchLoad{startTime: time.Now()}
 }
 
 // detachMember frees m's slot, if it has one. No location may refer to the slot afterwards.

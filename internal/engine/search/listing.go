@@ -72,7 +72,7 @@ func (s *matcher) removeRejected(documents documentSet) error {
 			return err
 		}
 	}
-	// Chunk lists would not save this work.
+	// New impacts would not save this work.
 	s.addSegmentWork(s.sourceIndex, -positionsPerSeek*len(s.plausible))
 	return nil
 }

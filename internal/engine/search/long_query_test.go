@@ -46,10 +46,9 @@ func TestLongQueriesHoldFewSegmentsAtATime(t *testing.T) {
 func TestASaturatedChunkSumRulesNothingOut(t *testing.T) {
 	scheme, text := mustParseScheme(t, analysis.BenchmarkSchemeJSON), buildDistinctWords(3*maxSummedTerms)
 	base := buildIndex(scheme, reference.Document{ID: "a", Body: text}, reference.Document{ID: "b", Body: "other"}).GetView()
-	query, extended := parser.ParseQuery(scheme, text, true), NewIndex()
-	extended.Add(extendSegment(t, base.sources[0]), []Ordinal{0, 1})
+	query := parser.ParseQuery(scheme, text, true)
 	expected := searchView(t, base, query, Options{Limit: 1})
-	require.Equal(t, expected, searchView(t, extended.GetView(), query, Options{Limit: 1, MinScore: expected[0].Score}))
+	require.Equal(t, expected, searchView(t, grantChunkCredit(base), query, Options{Limit: 1, MinScore: expected[0].Score}))
 }
 
 func buildDistinctWords(count int) string {

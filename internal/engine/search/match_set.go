@@ -28,7 +28,6 @@ type matchSet struct {
 type matcher struct {
 	planner
 	evaluator    evaluator
-	presence     presenceFinder
 	matches      matchSet
 	completed    completedSearch
 	selection    selection
@@ -285,10 +284,6 @@ func (s *matcher) intersectPostings(documents documentSet, postings *segment.Pos
 	if postings.Levels != nil {
 		intersectLevels(documents, postings.Levels)
 		return s.lookup.AddWork(len(postings.Levels) / 8)
-	}
-	if source := s.source.segment; source.IsExtended() && int(postings.Counts.Chunks) < positionsPerSeek*documents.CountBits() {
-		documents.RetainAll(s.presence.findPresent(source, postings, documentRange{0, uint32(source.GetDocumentCount())}, documents))
-		return s.lookup.AddWork(int(postings.Counts.Chunks) + len(documents))
 	}
 	s.selection.reset(documents)
 	s.matches.marked.ResetEmpty(len(s.source.ordinals))

@@ -28,12 +28,11 @@ const tierCount = len(tierBounds)
 
 // Merge is a planned merge. Its life is PlanMerge, optionally Run, and FinishMerge.
 type Merge struct {
-	members    []*member  // accessed only under the caller's lock
-	inputs     []snapshot // members as they were when the merge was planned
-	output     *member    // nil until Run has succeeded
-	numbers    [][]uint32 // output number of each input's documents
-	isExtended bool
-	scorer     *analysis.ScorerConfig
+	members []*member  // accessed only under the caller's lock
+	inputs  []snapshot // members as they were when the merge was planned
+	output  *member    // nil until Run has succeeded
+	numbers [][]uint32 // output number of each input's documents
+	scorer  *analysis.ScorerConfig
 	// GetAudienceKey, if set before Run, orders the output's documents.
 	GetAudienceKey func(Ordinal) uint32
 }
@@ -45,17 +44,9 @@ func (m *member) estimateLiveFraction() float64 {
 	return min(estimateSize(m.live)/estimateSize(m.total), 1)
 }
 
-// getBaseSize estimates the size that the segment would have if it were not extended.
-func (m *member) getBaseSize() int {
-	if m.segment.IsExtended() {
-		return m.segment.GetSize() / 2
-	}
-	return m.segment.GetSize()
-}
-
 func (m *member) estimateLiveBytes() int {
 	// Repetitive text takes little space, but a merge needs memory for each position.
-	return int(float64(max(m.getBaseSize(), int(m.segment.GetPositionCount()))) * m.estimateLiveFraction())
+	return int(float64(max(m.segment.GetSize(), int(m.segment.GetPositionCount()))) * m.estimateLiveFraction())
 }
 
 // getTier returns the tier of m, or tierCount if m is in none.
@@ -68,12 +59,12 @@ func (m *member) getTier() int {
 // FinishMerge; until then its inputs are excluded from other merges.
 func (x *Index) PlanMerge() *Merge {
 	merge := x.planCompaction()
-	if merge != nil {
-		merge.isExtended = x.keepsExtension(merge)
-	} else if merge = x.planExtension(); merge == nil {
-		return nil
+	if merge == nil {
+		merge = x.planImpactsRewrite()
 	}
-	merge.scorer = x.lookups.scorer.Load()
+	if merge != nil {
+		merge.scorer = x.lookups.scorer.Load()
+	}
 	return merge
 }
 
@@ -153,7 +144,7 @@ func (m *Merge) Run() error { return m.RunWith(segment.Merge) }
 func (m *Merge) RunWith(mergeSegments func([]segment.MergeInput) (*segment.Segment, [][]uint32, error)) error {
 	inputs := make([]segment.MergeInput, len(m.inputs))
 	for i, input := range m.inputs {
-		inputs[i] = segment.MergeInput{Segment: input.segment, Deleted: input.deleted, NeedsExtension: m.isExtended, Scorer: m.scorer}
+		inputs[i] = segment.MergeInput{Segment: input.segment, Deleted: input.deleted, Scorer: m.scorer}
 		for document := 0; m.GetAudienceKey != nil && document < len(input.ordinals); document++ {
 			inputs[i].AudienceKeys = append(inputs[i].AudienceKeys, m.GetAudienceKey(input.ordinals[document]))
 		}

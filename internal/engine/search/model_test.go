@@ -38,7 +38,7 @@ type model struct {
 	merges           [][]*Merge // unfinished, by index
 	documents        map[Ordinal]modelDocument
 	timestamp        uint64
-	batchNumber      uint64 // every second batch is extended
+	batchNumber      uint64 // every second batch gets chunk lists at once
 }
 
 // modelState is a pinned state of a model.
@@ -82,10 +82,11 @@ func (m *model) addBatch(part, documentCount int) {
 		}
 	}
 	built := m.builder.Finish()
-	if m.batchNumber++; m.batchNumber%2 == 0 {
-		built = extendSegment(m.t, built)
-	}
 	m.indexes[part].Add(built, ordinals)
+	if added := m.indexes[part].findMember(built); added != nil && m.batchNumber%2 == 1 {
+		added.chunkCredit.Store(1 << 50)
+	}
+	m.batchNumber++
 }
 
 func (m *model) applyOperation() {
@@ -112,8 +113,9 @@ func (m *model) applyOperation() {
 		merge := m.merges[part][0]
 		m.merges[part] = m.merges[part][1:]
 		if m.random.IntN(8) > 0 {
-			merge.isExtended, merge.GetAudienceKey = m.timestamp%2 == 0, func(ordinal Ordinal) uint32 { return uint32(ordinal) % 11 }
+			merge.GetAudienceKey = func(ordinal Ordinal) uint32 { return uint32(ordinal) % 11 }
 			require.NoError(m.t, merge.Run())
+			merge.output.chunkCredit.Store(int64(1-m.timestamp%2) << 50)
 		}
 		index.FinishMerge(merge)
 	case choice >= 95 && choice < 99 && len(segments) > 0:

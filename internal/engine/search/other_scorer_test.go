@@ -65,9 +65,8 @@ func TestSearchesWithAnotherScorerRepayOneRewrite(t *testing.T) {
 	built := *m.scheme
 	built.Scorer, m.scheme.Scorer = analysis.ScorerConfig{Type: analysis.ScorerBM25, K1: 1.2, B: 0.75}, analysis.ScorerConfig{Type: analysis.ScorerTFIDF}
 	m.builder = segment.NewBuilder(&built)
-	m.addBatch(0, 2*minExtendedDocuments)
+	m.addBatch(0, 2*minRewrittenDocuments)
 	index := m.indexes[0]
-	require.True(t, index.GetView().segments[0].segment.IsExtended())
 	planAfterSearches := func() *Merge {
 		m.pinState().checkQueries(t, m.random, 20)
 		return index.PlanMerge()

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/queryplan"
-	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
 // Intersecting the position lists of a phrase's tokens rules out most documents at a fraction of the evaluator's
@@ -27,7 +26,7 @@ func (s *matcher) selectPhrasePositions(sourceIndex uint32, tokens []queryplan.T
 	source, postings := s.lookup.view.sources[sourceIndex], s.lookup.getPostings(int(sourceIndex))
 	known := slices.IndexFunc(tokens, func(token queryplan.Token) bool { return token.Term == term })
 	offset = tokens[known].Offset
-	positions = s.reader.selectByPairs(source, postings, tokens, offset, positions)
+	positions = positions[countBelow(positions, offset):]
 	for i, token := range tokens {
 		if len(positions) == 0 || s.lookup.AddWork(positionCost*len(positions)) != nil {
 			return nil, 0
@@ -38,25 +37,6 @@ func (s *matcher) selectPhrasePositions(sourceIndex uint32, tokens []queryplan.T
 		}
 	}
 	return positions, offset
-}
-
-// selectByPairs removes most of the increasing positions, which are those of a token at offset, at which the phrase filter
-// of source lacks a pair of adjacent tokens.
-func (r *positionReader) selectByPairs(
-	source *segment.Segment, postings []segment.Postings, tokens []queryplan.Token, offset uint32, positions []uint32,
-) []uint32 {
-	var keys [segment.MaxPairOffset + 2]segment.PairKey
-	for _, token := range tokens {
-		if int(token.Offset) < len(keys) {
-			keys[token.Offset] = cmp.Or(keys[token.Offset], postings[token.Term].PairKey)
-		}
-	}
-	for i, key := range keys[1:] {
-		if keys[i] != 0 && key != 0 {
-			r.pairs.AddPair(keys[i], key)
-		}
-	}
-	return r.pairs.SelectPositions(source, positions[countBelow(positions, offset):], offset)
 }
 
 // selectByPhrase removes most documents without phrase from band. Their segments must have its terms.

@@ -18,13 +18,8 @@ const (
 	prunedChampionCost, championCost = 0.5, 30
 	positionCost                     = 8
 	levelCost                        = 0.1
-	// In an extended segment, a scan costs denseChunkCost for each chunk and dense list, and as much by itself.
+	// A scan by chunk costs denseChunkCost for each chunk and dense list, and as much by itself.
 	chunkEntryCost, denseChunkCost = 1.2, 0.04
-	// probeCost is that of one document and list there.
-	probeCost = 8
-	// Bounds by document, unlike those by chunk, let up to 40 further documents be evaluated.
-	evaluationCost    = 500
-	maxLooseBoundCost = 40 * evaluationCost
 	// A probe costs as much as documentsPerProbe documents of a window.
 	documentsPerProbe = 4
 	// Levels rule out most documents if the threshold is above prunedShare of the terms' bounds.
@@ -41,6 +36,8 @@ const (
 type termList struct {
 	*segment.Postings
 	term *termScorer
+	// ChunkList is nil before loadChunkLists.
+	ChunkList *segment.ChunkList
 	// An impact times its step bounds a weight.
 	titleStep, chunkStep float64
 	// bound holds for every document that no step has considered.
@@ -80,14 +77,9 @@ func (l *termList) getQuickBound(document uint32) float64 {
 	return l.computeBound(l.MaxImpacts)
 }
 
-// getScanCost returns the cost of summing the whole list.
+// getScanCost returns the cost of summing the whole list by document.
 func (l *termList) getScanCost(source *segment.Segment) float64 {
-	switch {
-	case l.ChunkList.IsDense():
-		return denseChunkCost * float64(source.GetChunkCount())
-	case source.IsExtended():
-		return chunkEntryCost * float64(l.Counts.Chunks+l.Counts.Titles)
-	case l.Levels != nil:
+	if l.Levels != nil {
 		return levelCost * float64(source.GetDocumentCount())
 	}
 	return positionCost * float64(l.GetCount())
@@ -105,30 +97,22 @@ type segmentPlan struct {
 	maxScore   float64               // of the terms, and later of a lone prefix
 	isFinished bool
 	// mask is nil until unmaskedCount documents have repaid it.
-	mask           documentSet
-	unmaskedCount  int
-	isMaskNarrowed bool // see narrowMask
+	mask            documentSet
+	unmaskedCount   int
+	lacksChunkLists bool // for its windows
+	isMaskNarrowed  bool // see narrowMask
 }
 
 func (p *segmentPlan) isConjunctive() bool { return len(p.lists) > 0 && p.lists[0].isRequired }
 
 // prefetchLists starts loading what the next step in the segment probably reads first.
 func (p *segmentPlan) prefetchLists(minScore float64) {
-	if p.isFinished || sumBounds(p.lists) < minScore {
+	if p.isFinished || len(p.lists) > maxSteppedTermCount || sumBounds(p.lists) < minScore {
 		return
 	}
 	for _, list := range p.lists {
-		if len(p.lists) > 1 {
-			list.ChunkList.Prefetch()
-		}
-		if len(p.lists) > maxSteppedTermCount {
-			continue
-		}
 		if !list.readChampions {
 			list.Champions.Prefetch()
-		}
-		if p.source.segment.IsExtended() {
-			continue
 		}
 		if list.Levels == nil {
 			list.Prefetch()
@@ -169,7 +153,7 @@ type planner struct {
 	plans        []segmentPlan
 	*segmentPlan            // of the segment that is being searched
 	termLists    []termList // for each segment of the pass and scored term
-	segmentWork  []int      // for each segment of the pass, as in membership.searchWork
+	segmentWork  []int      // for each segment of the pass, as in the units of a workmeter.Meter
 	branchLists  []termList // of copyPlan
 	listPointers []*termList
 }
@@ -305,11 +289,17 @@ func (s *searcher) rankDocuments() error {
 }
 
 // estimateScanCost returns the cost of summing all of p.lists.
-func (p *segmentPlan) estimateScanCost() float64 {
+func (p *segmentPlan) estimateScanCost(sumsByChunk bool) (cost float64) {
 	source := p.source.segment
-	cost := denseChunkCost * float64(source.GetChunkCount())
 	for _, list := range p.lists {
-		cost += list.getScanCost(source)
+		switch {
+		case !sumsByChunk:
+			cost += list.getScanCost(source)
+		case list.ChunkList.IsDense():
+			cost += denseChunkCost * float64(source.GetChunkCount())
+		default:
+			cost += chunkEntryCost * float64(list.Counts.Chunks+list.Counts.Titles)
+		}
 	}
 	return cost
 }

@@ -101,38 +101,11 @@ func (l *termList) probeChampions(documents []pendingDocument) {
 	}
 }
 
-// probeChunks is probePositions in an extended segment, which also has the term's best level in each document.
-func (l *termList) probeChunks(source *segment.Segment, documents []pendingDocument, absentDelta float64) {
-	for _, next := range documents {
-		l.ChunkList.PrefetchChunk(source.GetFirstChunk(next.document))
-	}
-	index := 0
-	for i := range documents {
-		next := &documents[i]
-		if !l.readChampions {
-			if index = l.Champions.FindIndex(index, next.document); index < l.Champions.GetCount() {
-				if champion, _ := l.Champions.Get(index); champion == next.document {
-					continue
-				}
-			}
-		}
-		if level := l.ChunkList.FindMaxLevel(source.GetFirstChunk(next.document), source.GetFirstChunk(next.document+1)); level == 0 {
-			next.bound += absentDelta
-		} else {
-			next.bound += min(l.ChunkList.GetImpact(level)-float64(l.RestImpact), 0) * l.chunkStep
-		}
-	}
-}
-
 // probePositions lowers the bounds of the documents that lack a sparse term. It must follow probeChampions.
 func (s *prober) probePositions(list *termList, documents []pendingDocument) {
 	absentDelta, r := -list.getRestBound(), &s.reader
 	if list.isRequired {
 		absentDelta = ruledOut
-	}
-	if s.source.segment.IsExtended() {
-		list.probeChunks(s.source.segment, documents, absentDelta)
-		return
 	}
 	ranges := r.findRanges(s.source.segment, documents)
 	if list.IsScanCheaper(ranges[0], ranges[len(ranges)-1], 2*len(documents)) {

@@ -43,7 +43,6 @@ type positionRequest struct {
 type positionReader struct {
 	prefetcher           segment.Prefetcher
 	intersector          segment.Intersector
-	pairs                segment.PairSelector
 	requests             []positionRequest
 	positions, documents []uint32
 	ranges, scanned      []uint32 // of probePositions

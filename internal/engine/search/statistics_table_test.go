@@ -39,7 +39,7 @@ func TestTableHasTheCountsOfFrequentTermsAndOneFrequencyForOthers(t *testing.T) 
 				ordinal++
 			}
 			built := slices.Collect(buildIndex(scheme, documents...).GetView().GetSegments())[0]
-			index.Add([]*segment.Segment{built, copyToFile(t, built), copyToFile(t, extendSegment(t, built))}[i], ordinals)
+			index.Add([]*segment.Segment{built, copyToFile(t, built), copyToFile(t, built)}[i], ordinals)
 		}
 		query := parseWords(scheme, generateText(random, 40)+" absent")
 		counted, err := index.GetView().NewLookup(query).CollectStatistics()

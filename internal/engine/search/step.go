@@ -9,8 +9,7 @@ type stepper struct {
 	scanner *windowScanner
 	ranker  *ranker
 
-	levels []segment.DocumentLevel
-	batch  []uint32 // documents
+	batch []uint32 // documents
 }
 
 // takeStep makes some competitive documents of s.source that have a scored term pending.
@@ -58,25 +57,9 @@ func (s *stepper) isDrivenByPhrase() bool {
 	return s.hasRarePhrase() && s.getMinTermScore() < prunedShare*sumBounds(s.lists)
 }
 
-// estimateProbeCost returns the cost of probing all lists of an extended segment for the documents of the rarest.
-func (s *stepper) estimateProbeCost() float64 {
-	return probeCost*float64(s.lists[0].DocumentCount*len(s.lists)) + s.getLooseBoundCost()
-}
-
-// getLooseBoundCost returns the cost of the further evaluations that any step but a scan of an extended segment causes.
-func (s *stepper) getLooseBoundCost() float64 {
-	if s.collector.threshold > 0 || len(s.lists) == 1 || !s.source.segment.IsExtended() {
-		return 0
-	}
-	return min(maxLooseBoundCost, evaluationCost*float64(s.estimatePostingCount(s.query)))
-}
-
 // isDrivenByRarest reports whether probing the other lists for the documents of the rarest costs less than windows.
 func (s *stepper) isDrivenByRarest() bool {
 	rarest := s.lists[0]
-	if s.source.segment.IsExtended() {
-		return s.estimateProbeCost() < s.estimateScanCost()
-	}
 	return rarest.Levels == nil && (s.isConjunctive() || rarest.DocumentCount*len(s.lists)*documentsPerProbe <= len(s.source.ordinals))
 }
 
@@ -87,9 +70,6 @@ func (s *stepper) isRarestSearchedAlone() bool {
 
 // estimateFinishCost returns the cost of the next step that reads more than champions.
 func (s *stepper) estimateFinishCost() (cost float64) {
-	if s.source.segment.IsExtended() && len(s.phrases) == 0 {
-		return min(s.estimateProbeCost(), s.estimateScanCost())
-	}
 	if s.isConjunctive() || s.isRarestSearchedAlone() {
 		return positionCost * float64(s.lists[0].GetCount())
 	}
@@ -117,7 +97,7 @@ func (s *stepper) selectChampions() (best *termList) {
 			return nil
 		}
 	}
-	if best == nil || cost*float64(best.Champions.GetCount())+s.getLooseBoundCost() > s.estimateFinishCost() {
+	if best == nil || cost*float64(best.Champions.GetCount()) > s.estimateFinishCost() {
 		return nil
 	}
 	return best
@@ -154,30 +134,6 @@ func (s *stepper) searchChampions(list *termList) error {
 
 // searchList considers every document of list.
 func (s *stepper) searchList(list *termList) error {
-	source := s.source.segment
-	if !source.IsExtended() || s.isDrivenByPhrase() {
-		return s.searchPositions(list)
-	}
-	if !list.readChampions {
-		if err := s.searchChampions(list); err != nil {
-			return err
-		}
-	}
-	const entriesPerRange = 16
-	otherBound := sumBounds(s.lists) - list.bound
-	s.levels = s.levels[:0]
-	for _, readable := range s.listReadableRanges(int(list.Counts.Chunks), entriesPerRange) {
-		s.levels = list.ChunkList.AppendDocuments(s.levels, source, readable.first, readable.end)
-	}
-	s.prober.bounded = extendSlice(s.prober.bounded[:0], len(s.levels))
-	for i, next := range s.levels {
-		s.prober.bounded[i] = pendingDocument{s.sourceIndex, next.GetDocument(), otherBound + list.ChunkList.GetImpact(next.GetLevel())*list.chunkStep}
-	}
-	return s.proposeBounded(list)
-}
-
-// searchPositions is searchList by the term's positions.
-func (s *stepper) searchPositions(list *termList) error {
 	r, source, totalBound := &s.reader, s.source.segment, sumBounds(s.lists)
 	phrase := s.findRequiredPhrase(list.term.index)
 	return s.visitReadable(&list.PositionList, func(positions []uint32) error {

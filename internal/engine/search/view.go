@@ -14,8 +14,6 @@ type View struct {
 	sources  []*segment.Segment // parallel to segments
 	slots    []uint32           // parallel to segments, and increasing
 	counts   segment.Counts     // of live documents
-	// extendedCount is the number of those that are in extended segments.
-	extendedCount uint64
 	// locations is shared with the Index, which goes on changing it.
 	locations packedLocations
 	lookups   *lookupCounter  // shared with the Index too
@@ -44,10 +42,8 @@ func (d Document) ReadID() (id string) {
 // GetSegments returns the view's segments.
 func (v *View) GetSegments() iter.Seq[*segment.Segment] { return slices.Values(v.sources) }
 
-// CountDocuments returns the numbers of live documents in plain and in extended segments.
-func (v *View) CountDocuments() (plainCount, extendedCount uint64) {
-	return v.counts.Documents - v.extendedCount, v.extendedCount
-}
+// CountDocuments returns the number of live documents.
+func (v *View) CountDocuments() uint64 { return v.counts.Documents }
 
 // GetDocuments returns the live documents, as the segments' own tables name them. It omits the rest
 // of a segment that turns out to be unreadable.

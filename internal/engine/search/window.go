@@ -46,31 +46,37 @@ type windowScanner struct {
 	*prober
 	ranker *ranker
 
-	window window
-	scan   chunkScan   // in an extended segment
-	summer chunkSummer // in any other
+	window       window
+	scan         chunkScan   // with chunk lists
+	summer       chunkSummer // without them
+	chunkBuilder segment.ChunkListBuilder
 }
 
 // searchWindows considers every document of s.source, by MaxScore: the lists that cannot make a document
 // competitive by themselves are probed, and only for the documents that the sum of the others proposes.
 func (s *windowScanner) searchWindows() error {
 	w, source := &s.window, s.source.segment
+	sumsByChunk, err := s.loadChunkLists()
+	if err != nil {
+		return err
+	}
 	w.order = append(w.order[:0], s.lists...)
 	for _, list := range w.order {
-		if source.IsExtended() {
+		if sumsByChunk {
 			list.scanPriority = list.getChunkBound()
 		} else {
 			list.scanPriority = list.bound / list.getScanCost(source)
 		}
 	}
 	slices.SortFunc(w.order, func(left, right *termList) int { return cmp.Compare(left.scanPriority, right.scanPriority) })
-	for _, readable := range s.listReadableRanges(int(s.estimateScanCost()), windowCost*len(w.order)) {
+	searchWindow, countProbedLists := s.searchWindow, s.countProbedLists
+	if sumsByChunk {
+		searchWindow, countProbedLists = s.scanChunks, s.countProbedChunkLists
+	}
+	for _, readable := range s.listReadableRanges(int(s.estimateScanCost(sumsByChunk)), windowCost*len(w.order)) {
 		for window := (documentRange{end: readable.first}); window.end < readable.end && sumBounds(w.order) >= s.getMinTermScore(); {
-			window = s.cutWindow(window.end, readable.end)
-			searchWindow, probedCount := s.searchWindow, s.countProbedLists()
-			if source.IsExtended() {
-				searchWindow, probedCount = s.scanChunks, s.countProbedChunkLists()
-			}
+			window = s.cutWindow(window.end, readable.end, sumsByChunk)
+			probedCount := countProbedLists()
 			if err := searchWindow(window, w.order[:probedCount], w.order[probedCount:]); err != nil {
 				return err
 			}
@@ -80,12 +86,12 @@ func (s *windowScanner) searchWindows() error {
 }
 
 // cutWindow returns the first window of the documents from first to end.
-func (s *windowScanner) cutWindow(first, end uint32) documentRange {
+func (s *windowScanner) cutWindow(first, end uint32, sumsByChunk bool) documentRange {
 	source, size := s.source.segment, uint32(windowSize)
-	if !source.IsExtended() && s.collector.threshold == 0 && first == 0 {
+	if !sumsByChunk && s.collector.threshold == 0 && first == 0 {
 		size = firstWindowSize
 	}
-	for source.IsExtended() && size > 64 && source.GetFirstChunk(min(first+size, end))-source.GetFirstChunk(first) > maxWindowChunks {
+	for sumsByChunk && size > 64 && source.GetFirstChunk(min(first+size, end))-source.GetFirstChunk(first) > maxWindowChunks {
 		size /= 2
 	}
 	return documentRange{first, min(first+size, end)}
@@ -103,7 +109,7 @@ func (s *windowScanner) countProbedLists() (count int) {
 	return count
 }
 
-// searchWindow is scanChunks for a segment without chunk lists.
+// searchWindow is scanChunks without chunk lists.
 func (s *windowScanner) searchWindow(window documentRange, probed, summed []*termList) error {
 	w, first, end := &s.window, window.first, window.end
 	candidates := documentSet(w.candidates[:(end-first+63)/64])

@@ -3,9 +3,6 @@ package segment
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
-
-	"github.com/genswitch/genswitch/internal/engine/blockcache"
 )
 
 const (
@@ -19,40 +16,25 @@ const (
 	minCutEntries  = 64
 	maxChunkLevel  = LevelCount - 1
 	chunkEntrySize = 2
-	chunkRankSize  = 8
 )
 
-// chunkTable numbers the chunks of an extended segment in the order of its documents. A document without a body has one.
+// chunkTable numbers the chunks of a segment in the order of its documents. A document without a body has one.
 type chunkTable struct {
 	count       uint32
-	data        []byte // both columns
-	firstChunks []uint32Row
+	firstChunks []uint32
 	// ranks has, for each 32 chunks, the number of documents that start before them, and a bit for each that starts one.
-	ranks [][2]uint32Row
+	ranks []passageRank
 }
 
-func getChunkTableSize(documentCount int, chunkCount uint32) int {
-	return 4*(documentCount+1) + chunkRankSize*int(chunkCount/32+1)
-}
-
-func parseChunkTable(data []byte, documentCount int, chunkCount uint32) chunkTable {
-	data, ranksOffset := data[:getChunkTableSize(documentCount, chunkCount)], 4*(documentCount+1)
-	return chunkTable{chunkCount, data, viewRows[uint32Row](data[:ranksOffset]), viewRows[[2]uint32Row](data[ranksOffset:])}
-}
-
-// IsExtended reports whether s has chunk lists and a phrase filter.
-func (s *Segment) IsExtended() bool { return s.chunks.count > 0 }
-
-// GetChunkCount returns a number above every chunk of an extended segment.
+// GetChunkCount returns a number above every chunk.
 func (s *Segment) GetChunkCount() uint32 { return s.chunks.count }
 
 // GetFirstChunk returns the first chunk of document. For the number of documents, it returns GetChunkCount.
-func (s *Segment) GetFirstChunk(document uint32) uint32 { return s.chunks.firstChunks[document].get() }
+func (s *Segment) GetFirstChunk(document uint32) uint32 { return s.chunks.firstChunks[document] }
 
 // GetChunkDocument returns the document of chunk.
 func (s *Segment) GetChunkDocument(chunk uint32) uint32 {
-	rank := &s.chunks.ranks[chunk/32]
-	return rank[0].get() + uint32(bits.OnesCount32(rank[1].get()<<(^chunk%32))) - 1
+	return s.chunks.ranks[chunk/32].getNumber(chunk) - 1
 }
 
 // chunkEntry is a level from 1 to maxChunkLevel, plus LevelCount times a chunk's index in its block.
@@ -83,15 +65,17 @@ func getChunkListForm(count, chunkCount uint32) (form chunkListForm, size int) {
 	return shortChunkList, 2 * chunkEntrySize * int(count)
 }
 
-// ChunkList is the chunks of an extended segment that have a term, each with a level that bounds its impact there.
+// ChunkList is the chunks of a segment that have a term, each with a level that bounds its impact there.
 type ChunkList struct {
-	data   []byte
-	blocks *blockcache.File
-	count  uint32
-	form   chunkListForm
+	data  []byte
+	count uint32
+	form  chunkListForm
 	// The levels from 1 to maxChunkLevel divide the impacts from minImpact to maxImpact evenly.
 	minImpact, maxImpact byte
 }
+
+// GetSize returns the bytes of l.
+func (l *ChunkList) GetSize() int { return len(l.data) }
 
 // IsDense reports whether reading l costs the same for every chunk, with or without the term.
 func (l *ChunkList) IsDense() bool { return l.form == denseChunkList }
@@ -108,9 +92,7 @@ func (l *ChunkList) getImpactStep() float64 {
 // getGroups returns the bytes of a dense list that cover the chunks from first to end.
 func (l *ChunkList) getGroups(first, end uint32) []byte {
 	const groupBytes = ChunkGroupSize / 2
-	groups := l.data[first/ChunkGroupSize*groupBytes : (end+ChunkGroupSize-1)/ChunkGroupSize*groupBytes]
-	l.blocks.Require(groups)
-	return groups
+	return l.data[first/ChunkGroupSize*groupBytes : (end+ChunkGroupSize-1)/ChunkGroupSize*groupBytes]
 }
 
 func (l *ChunkList) getDenseLevel(chunk uint32) uint32 {
@@ -121,12 +103,9 @@ func (l *ChunkList) getDenseLevel(chunk uint32) uint32 {
 func (l *ChunkList) getBlock(block uint32) []chunkEntry {
 	if l.form == sparseChunkList {
 		limits := l.data[4*block:][:8]
-		l.blocks.Require(limits)
 		entries := l.data[len(l.data)-chunkEntrySize*int(l.count):][chunkEntrySize*getUint32(limits, 0) : chunkEntrySize*getUint32(limits, 1)]
-		l.blocks.Require(entries)
 		return viewRows[chunkEntry](entries)
 	}
-	l.blocks.Require(l.data)
 	entries := viewRows[chunkEntry](l.data)
 	blocks, first := entries[l.count:], 0
 	for rest := len(blocks); rest > 0; rest /= 2 {
@@ -150,13 +129,6 @@ func skipEntries(entries []chunkEntry, index uint32) []chunkEntry {
 		first++
 	}
 	return entries[first:]
-}
-
-// Prefetch starts loading the start of l, which every use of a list that is not dense reads.
-func (l *ChunkList) Prefetch() {
-	if l.count > 0 && !l.IsDense() {
-		Prefetch(l.data[:min(len(l.data), maxPrefetchedSize/4)])
-	}
 }
 
 // PrefetchRange starts loading what the chunks from first to end begin with.
@@ -188,7 +160,7 @@ func (l *ChunkList) PrefetchChunk(chunk uint32) {
 // FindMaxLevel returns the highest level of the chunks from first to end, or 0 if none has the term.
 func (l *ChunkList) FindMaxLevel(first, end uint32) (maxLevel uint32) {
 	if l.IsDense() {
-		for l.getGroups(first, end); first < end; first++ {
+		for ; first < end; first++ {
 			maxLevel = max(maxLevel, l.getDenseLevel(first))
 		}
 		return maxLevel
@@ -295,32 +267,4 @@ func addEntryBounds(sums *[ChunkBlockSize]uint16, entries []chunkEntry, bounds *
 	for ; i < len(entries); i++ {
 		addEntry(entries[i].get())
 	}
-}
-
-// CountChunks returns the number of the term's chunks that are in a bitmap of the segment's chunks, which covers whole blocks.
-func (l *ChunkList) CountChunks(chunks []uint64) (count uint64) {
-	const blockWords = ChunkBlockSize / 64
-	switch l.form {
-	case denseChunkList:
-		for i, word := range chunks {
-			for ; word != 0; word &= word - 1 {
-				count += uint64(min(l.getDenseLevel(uint32(64*i+bits.TrailingZeros64(word))), 1))
-			}
-		}
-	case sparseChunkList:
-		for block := range len(chunks) / blockWords {
-			words, entries := (*[blockWords]uint64)(chunks[block*blockWords:]), l.getBlock(uint32(block))
-			for i := range entries {
-				index := entries[i].get() / LevelCount
-				count += words[index/64%blockWords] >> (index % 64) & 1
-			}
-		}
-	case shortChunkList:
-		entries := viewRows[chunkEntry](l.data)
-		for i, block := range entries[l.count:] {
-			chunk := block.get()*ChunkBlockSize + entries[i].get()/LevelCount
-			count += chunks[chunk/64] >> (chunk % 64) & 1
-		}
-	}
-	return count
 }

@@ -19,6 +19,8 @@ var testSchemes = map[string]string{
 	"window": `{"analyzer":{"tokenizer":"simple","filters":["stop_english"]},` +
 		`"chunker":{"type":"window","size":9,"overlap":5},"scorer":{"type":"bm25"}}`,
 	"paragraph": `{"analyzer":{"tokenizer":"whitespace","filters":[]},"chunker":{"type":"paragraph"},"scorer":{"type":"bm25"}}`,
+	"shallow window": `{"analyzer":{"tokenizer":"simple","filters":["stop_english"]},` +
+		`"chunker":{"type":"window","size":10,"overlap":5},"scorer":{"type":"bm25"}}`,
 	"gapless window": `{"analyzer":{"tokenizer":"simple","filters":[]},` +
 		`"chunker":{"type":"window","size":9,"overlap":5},"scorer":{"type":"bm25"}}`,
 }

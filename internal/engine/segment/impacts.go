@@ -86,16 +86,6 @@ func (c *Champions) RetainDocuments(words []uint64, first int, documents []uint6
 	}
 }
 
-// CountTitles returns the number of documents in a bitmap that have the term in their title.
-func (c *Champions) CountTitles(documents []uint64) (count uint64) {
-	entries, width := viewRows[uint32Row](c.data), c.impactWidth&15
-	for i := range entries {
-		document, title := entries[i].get()>>(2*width), entries[i].get()>>width&(1<<width-1)
-		count += documents[document/64] >> (document % 64) & uint64(-title>>31)
-	}
-	return count
-}
-
 // Levels has four bits for each document of a segment, which say whether it has a term and bound its impacts.
 type Levels []byte
 

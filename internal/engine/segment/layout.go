@@ -321,8 +321,13 @@ func (l *Layout) countSparseRuns(runs []chunkRun) []ChunkFrequency {
 func (l *Layout) computeIrregularFrequencies(positions []uint32) []ChunkFrequency {
 	frequencies := l.frequencies[:0]
 	for chunk := uint32(0); len(positions) > 0; {
-		chunk = l.searchChunk(int(chunk), positions[0])
+		if len(positions)*chunksPerSparseRun < l.chunkCount-int(chunk) {
+			chunk = l.searchChunk(int(chunk), positions[0])
+		}
 		end, count := l.start+l.getChunkField(chunkEndColumn, chunk), 1
+		for ; end <= positions[0] && int(chunk)+1 < l.chunkCount; end = l.start + l.getChunkField(chunkEndColumn, chunk) {
+			chunk++
+		}
 		for count < len(positions) && positions[count] < end {
 			count++
 		}

@@ -18,8 +18,6 @@ type MergeInput struct {
 	Deleted []uint32 // distinct, in any order
 	// AudienceKeys is empty or has a key for each document, by which the output is ordered.
 	AudienceKeys []uint32
-	// NeedsExtension makes the output an extended segment.
-	NeedsExtension bool
 	// Scorer, unless it is nil, replaces the one for which the impacts are computed. The last input decides.
 	Scorer *analysis.ScorerConfig
 }
@@ -47,7 +45,7 @@ type merger struct {
 var mergerPool = sync.Pool{New: func() any { return new(merger) }}
 
 // Merge returns a heap-backed segment with the remaining documents of inputs, by audience key and then in order. The inputs
-// must have one analyzer and chunker. Unless it is extended, the result equals the segment that a Builder makes from those documents.
+// must have one analyzer and chunker. The result equals the segment that a Builder makes from those documents.
 // numbers[i][d] is the new number of document d of input i, or NoDocument. A damaged input causes a *CorruptionError.
 func Merge(inputs []MergeInput) (merged *Segment, numbers [][]uint32, err error) {
 	segments := make([]*Segment, len(inputs))
@@ -90,7 +88,6 @@ func (m *merger) addInput(input MergeInput) *mergeSource {
 	for _, document := range input.Deleted {
 		source.numbers[document] = NoDocument
 	}
-	m.writer.isExtended = m.writer.isExtended || input.NeedsExtension
 	return source
 }
 

@@ -42,7 +42,8 @@ func (c *TermCounts) Subtract(other TermCounts) {
 // Postings is everything that a segment holds for one term. The zero value is a term that it lacks.
 type Postings struct {
 	PositionList
-	Counts TermCounts
+	Counts   TermCounts
+	Location Term
 	// DocumentCount is exact for a frequent term, and otherwise an upper bound.
 	DocumentCount int
 	// MaxImpacts bounds the term in every document. Outside Champions, no title has the term and no
@@ -52,9 +53,6 @@ type Postings struct {
 	Champions             Champions
 	// Levels is nil unless the term is dense.
 	Levels Levels
-	// ChunkList and PairKey are zero unless the segment is extended.
-	ChunkList ChunkList
-	PairKey   PairKey
 }
 
 func isDense(termDocumentCount, documentCount int) bool {
@@ -73,12 +71,6 @@ func (p *Postings) RequireImpacts() {
 	p.blocks.Require(p.Levels)
 }
 
-// RequireCounted must precede Champions.CountTitles and ChunkList.CountChunks.
-func (p *Postings) RequireCounted() {
-	p.blocks.Require(p.Champions.data)
-	p.blocks.Require(p.ChunkList.data)
-}
-
 // PrefetchTerm starts loading the header of a term.
 func (s *Segment) PrefetchTerm(term Term) {
 	s.blocks.Prefetch(s.getTermHeader(term))
@@ -94,6 +86,7 @@ func (p *Postings) ReadHeader(s *Segment, term Term) {
 	}
 	s.blocks.Require(s.getTermHeader(term))
 	data := s.postings
+	p.Location = term
 	first, offset := readUvarint(data, int(term))
 	count := first >> termFlagBits
 	if p.Counts.Chunks = count; first&hasChunkCountFlag != 0 {
@@ -103,12 +96,11 @@ func (p *Postings) ReadHeader(s *Segment, term Term) {
 		p.MaxImpacts.Title = data[offset]
 		p.Counts.Titles, offset = readUvarint(data, offset+1)
 	}
-	if p.MaxImpacts.Chunk = MaxImpact; first&hasTitlesFlag != 0 || count >= minBoundedCount || s.IsExtended() {
+	if p.MaxImpacts.Chunk = MaxImpact; first&hasTitlesFlag != 0 || count >= minBoundedCount || s.storedChunkCount > 0 {
 		p.MaxImpacts.Chunk, offset = data[offset], offset+1
 	}
-	var minChunkImpact byte
-	if s.IsExtended() {
-		minChunkImpact, offset = data[offset], offset+1
+	if s.storedChunkCount > 0 {
+		offset++
 	}
 	documentCount, bodyChampionCount := count, uint64(0)
 	if p.RestImpact = p.MaxImpacts.Chunk; count >= minRankedCount {
@@ -123,10 +115,9 @@ func (p *Postings) ReadHeader(s *Segment, term Term) {
 	if size := getLevelsSize(s.documents.count); isDense(p.DocumentCount, s.documents.count) {
 		p.Levels, data = data[:size], data[size:]
 	}
-	if s.IsExtended() {
-		p.PairKey = getPairKey(term, uint32(count), s.documents.positionCount)
-		form, size := getChunkListForm(uint32(p.Counts.Chunks), s.chunks.count)
-		p.ChunkList, data = ChunkList{data[:size], s.blocks, uint32(p.Counts.Chunks), form, minChunkImpact, p.MaxImpacts.Chunk}, data[size:]
+	if s.storedChunkCount > 0 {
+		_, size := getChunkListForm(uint32(p.Counts.Chunks), s.storedChunkCount)
+		data = data[size:]
 	}
 	p.PositionList = newPositionList(data, uint32(count), s.documents.positionCount)
 	if p.blocks = s.blocks; !s.blocks.IsResident() {

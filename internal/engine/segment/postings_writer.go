@@ -15,9 +15,21 @@ type passage struct {
 	counter uint32
 }
 
-// passageRank finds the last passage that starts at or before each of 32 positions.
+// passageRank finds the last passage that starts at or before each of 32 positions, or the document of each of 32 chunks.
 type passageRank struct {
 	countBefore, starts uint32
+}
+
+// getNumber returns countBefore plus the starts up to index.
+func (r passageRank) getNumber(index uint32) uint32 {
+	return r.countBefore + uint32(bits.OnesCount32(r.starts<<(^index%32)))
+}
+
+// setRankCounts sets each countBefore. That of the first is count.
+func setRankCounts(ranks []passageRank, count uint32) {
+	for i := range ranks {
+		ranks[i].countBefore, count = count, count+uint32(bits.OnesCount32(ranks[i].starts))
+	}
 }
 
 // fieldPosting is a term in the title or in the body of one document: the field of a passage, and then the 32 bits of
@@ -37,7 +49,6 @@ type postingsWriter struct {
 	counterBase uint32
 	// hasDeepOverlap means that some position is in more than two passages.
 	hasDeepOverlap bool
-	chunks         chunkWriter
 
 	// The term that is being written. documents and impacts are parallel.
 	term      Postings
@@ -72,10 +83,7 @@ func (w *postingsWriter) prepareDocuments(table *documentTable, totals Counts) {
 			addPassage(start, end, 2*document+1, w.saturations.Chunk.getDensity(layout.getChunkLength(chunk)))
 		}
 	}
-	count := 1
-	for i := range w.ranks {
-		w.ranks[i].countBefore, count = uint32(count), count+bits.OnesCount32(w.ranks[i].starts)
-	}
+	setRankCounts(w.ranks, 1)
 }
 
 // findPassages returns the numbers of the passages of each of positions. It has no branch that depends on
@@ -85,8 +93,7 @@ func (w *postingsWriter) findPassages(positions []uint32) []uint32 {
 	lastNumbers, passages, ranks := w.lastNumbers[:len(positions)], w.passages, w.ranks
 	var deepMask int
 	for i, position := range positions {
-		rank := ranks[position/32]
-		number := rank.countBefore + uint32(bits.OnesCount32(rank.starts<<(^position%32)))
+		number := ranks[position/32].getNumber(position)
 		lastNumbers[i] = 2*number - uint32(maskBelow(position, passages[number-1].end))
 		deepMask |= maskBelow(position, passages[number-2].end)
 	}
@@ -208,9 +215,7 @@ func (w *postingsWriter) addTerm(positions []uint32) (location Term, combinedImp
 	if t.Counts.Titles != 0 {
 		header = binary.AppendUvarint(append(header, t.MaxImpacts.Title), t.Counts.Titles)
 	}
-	if w.chunks.chunkCount > 0 {
-		header = append(header, t.MaxImpacts.Chunk, w.collectChunkImpacts(positions))
-	} else if t.Counts.Titles != 0 || count >= minBoundedCount {
+	if t.Counts.Titles != 0 || count >= minBoundedCount {
 		header = append(header, t.MaxImpacts.Chunk)
 	}
 	var bodyChampionCount uint64
@@ -225,9 +230,6 @@ func (w *postingsWriter) addTerm(positions []uint32) (location Term, combinedImp
 	}
 	if isDense(len(w.documents), w.table.count) {
 		w.appendLevels()
-	}
-	if w.chunks.chunkCount > 0 {
-		w.appendChunkList()
 	}
 	w.appendPositionList(positions, w.table.positionCount)
 	return location, combinedImpact

@@ -49,7 +49,6 @@ func requireSearchSections(segments []*Segment) {
 			if !s.blocks.IsResident() {
 				request(s.blocks, s.documents.getSearchColumns())
 				request(s.blocks, s.dictionary.getTermIndex())
-				request(s.blocks, s.chunks.data)
 			}
 		}
 	}

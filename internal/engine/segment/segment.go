@@ -56,9 +56,10 @@ type Segment struct {
 	documents   documentTable
 	dictionary  dictionary
 	postings    []byte // extends to the end of data
-	// These are empty unless the segment is extended.
-	chunks       chunkTable
-	phraseFilter []byte
+	// storedChunkCount is 0 unless an earlier release has extended the segment. Readers skip what that added.
+	storedChunkCount uint32
+	chunks           chunkTable // empty until chunksOnce has run
+	chunksOnce       sync.Once
 
 	corruption           atomic.Pointer[CorruptionError] // the first that has been found
 	keyHashCheck         sync.Once
@@ -84,7 +85,7 @@ func parseSegment(data []byte, file *File, fileOffset int) (*Segment, error) {
 	positionCount := uint32(readField(headerPositionCount))
 	chunkCount, extensionSize := uint32(readField(headerListedChunkCount)), 0
 	if chunkCount > 0 {
-		extensionSize = getChunkTableSize(documentCount, chunkCount) + phraseRowCount*getPhraseRowSize(positionCount)
+		extensionSize = 4*(documentCount+1) + 8*int(chunkCount/32+1) + 512*8*int(positionCount/8192+1)
 	}
 	if end+extensionSize+wordSize != len(data) || headerSize+getColumnsSize(documentCount, positionCount) > postings || postings > terms || terms > termIndex ||
 		termIndex > end || (end-termIndex)%termIndexEntrySize != 0 {
@@ -102,13 +103,10 @@ func parseSegment(data []byte, file *File, fileOffset int) (*Segment, error) {
 			Chunks:      binary.LittleEndian.Uint64(data[headerChunkCount:]),
 			ChunkTokens: binary.LittleEndian.Uint64(data[headerChunkTokenCount:]),
 		},
-		documents:  parseDocumentTable(data[headerSize:], documentCount, positionCount, decodeParameters(data[headerParameters:])),
-		dictionary: parseDictionary(blocks, data[terms:termIndex], data[termIndex:end]),
-		postings:   data[postings:],
-	}
-	if chunkCount > 0 {
-		s.chunks = parseChunkTable(data[end:], documentCount, chunkCount)
-		s.phraseFilter = data[end+len(s.chunks.data):]
+		documents:        parseDocumentTable(data[headerSize:], documentCount, positionCount, decodeParameters(data[headerParameters:])),
+		dictionary:       parseDictionary(blocks, data[terms:termIndex], data[termIndex:end]),
+		postings:         data[postings:],
+		storedChunkCount: chunkCount,
 	}
 	s.saturations = NewFieldSaturations(s.documents.saturation, s.totals)
 	return s, nil

@@ -11,25 +11,18 @@ type writer struct {
 	documents  documentWriter
 	postings   postingsWriter
 	dictionary dictionaryWriter
-	// isExtended selects an extended segment, until the next reset. phrases is nil without it.
-	isExtended bool
-	phrases    *phraseFilterWriter
 }
 
 // addTerm appends a term with its increasing positions.
 func (w *writer) addTerm(text []byte, positions []uint32) {
 	location, combinedImpact := w.postings.addTerm(positions)
 	w.dictionary.addTerm(text, location, combinedImpact)
-	if w.phrases != nil {
-		w.phrases.addTerm(location, positions)
-	}
 }
 
 func (w *writer) reset() {
 	w.documents.reset()
 	w.postings.reset()
 	w.dictionary.reset()
-	w.isExtended, w.phrases, w.postings.chunks = false, nil, chunkWriter{}
 }
 
 // finish calls addTerms, returns the accumulated segment in an allocation of its own, and resets w.
@@ -41,15 +34,7 @@ func (w *writer) finish(addTerms func()) (*Segment, error) {
 	}
 	w.documents.completeTable()
 	w.postings.prepareDocuments(table, totals)
-	if w.isExtended && table.count > 0 {
-		w.postings.prepareChunks()
-		w.phrases = newPhraseFilterWriter(table.positionCount)
-	}
 	addTerms()
-	var phraseFilter []byte
-	if w.phrases != nil {
-		phraseFilter = w.phrases.encodeFilter()
-	}
 	clear(w.postings.extend(kernelPadding))
 	postingsOffset := headerSize + getColumnsSize(table.count, table.positionCount) + w.documents.records.getSize()
 	dictionaryOffset := postingsOffset + w.postings.getSize()
@@ -63,7 +48,6 @@ func (w *writer) finish(addTerms func()) (*Segment, error) {
 	binary.LittleEndian.PutUint32(header[headerDictionaryOffset:], uint32(dictionaryOffset))
 	binary.LittleEndian.PutUint32(header[headerTermIndexOffset:], uint32(termIndexOffset))
 	binary.LittleEndian.PutUint32(header[headerPositionCount:], table.positionCount)
-	binary.LittleEndian.PutUint32(header[headerListedChunkCount:], w.postings.chunks.chunkCount)
 	binary.LittleEndian.PutUint32(header[headerExtensionOffset:], uint32(termIndexOffset+termIndexEntrySize*len(w.dictionary.combinedImpacts)))
 	table.encodeParameters(header[headerParameters:])
 	binary.LittleEndian.PutUint64(header[headerTitleTokenCount:], totals.TitleTokens)
@@ -74,7 +58,7 @@ func (w *writer) finish(addTerms func()) (*Segment, error) {
 	data := bytes.Join([][]byte{
 		header[:], table.identities, table.starts, table.lengths, table.recordOffsets, table.granules, w.documents.records.getBytes(),
 		w.postings.getBytes(), w.dictionary.entries, w.dictionary.prefixes, w.dictionary.blockOffsets, w.dictionary.combinedImpacts,
-		w.postings.chunks.table, phraseFilter, padding[:],
+		padding[:],
 	}, nil)
 	if len(data) > maxSegmentSize {
 		return nil, fmt.Errorf("segment size=%d exceeds maxSegmentSize=%d", len(data), maxSegmentSize)

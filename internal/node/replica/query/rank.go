@@ -116,7 +116,6 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	answer.Range, answer.GenerationId, answer.GenerationName = v.Keys.Encode(), settings.Id, settings.Name
 	answer.Stale, answer.AclTimestamp, answer.MinScore = v.IsStale, uint64(v.Catalog.ACLRevision), limits.minScore
 	answer.LagMilliseconds = uint64(v.Lag.Milliseconds())
-	w.config.Metrics.recordSearchedDocuments(v.Index)
 	// One more hit than the limit tells whether another page follows.
 	options := search.Options{Limit: int(request.Limit) + 1, MinScore: limits.minScore}
 	if request.Statistics != nil {

@@ -134,8 +134,7 @@ func (t *Table) sampleIndex(ctx context.Context) (*pb.StatisticsTable, error) {
 	}
 	defer view.Release()
 	// The index may be behind a bulk load, and a split since ListTables has changed keyShare.
-	plainCount, extendedCount := view.Index.CountDocuments()
-	if indexedCount := int64(plainCount + extendedCount); 4*indexedCount < 3*t.view.Size.DocumentCount {
+	if indexedCount := int64(view.Index.CountDocuments()); 4*indexedCount < 3*t.view.Size.DocumentCount {
 		return nil, fmt.Errorf("the index has %d of %d documents", indexedCount, t.view.Size.DocumentCount)
 	}
 	table, err := view.Index.BuildStatisticsTable(t.keyShare, rand.Uint64(), new(pressure.Yielder).Yield)

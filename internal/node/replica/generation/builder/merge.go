@@ -47,7 +47,7 @@ func (w *Worker) MergeToFile(ctx context.Context, org string, inputs []segment.M
 		}
 		entries = append(entries, segment.Entry{Org: org, Segment: input.Segment})
 		end.MergeOptions = append(end.MergeOptions,
-			&pb.MergeInputOptions{Deleted: input.Deleted, AudienceKeys: input.AudienceKeys, NeedsExtension: input.NeedsExtension, Scorer: scorer})
+			&pb.MergeInputOptions{Deleted: input.Deleted, AudienceKeys: input.AudienceKeys, Scorer: scorer})
 		writer.totalBytes += input.Segment.GetSize() + len(org) + entryOverheadBytes
 	}
 	if err := segment.WriteFile(writer, entries); err != nil {
@@ -73,7 +73,7 @@ func (s *server) mergeSegments(end *pb.BuilderCommand) (merged []*pb.DocumentNum
 	for i, entry := range entries {
 		options := end.MergeOptions[i]
 		inputs[i] = segment.MergeInput{
-			Segment: entry.Segment, Deleted: options.Deleted, AudienceKeys: options.AudienceKeys, NeedsExtension: options.NeedsExtension,
+			Segment: entry.Segment, Deleted: options.Deleted, AudienceKeys: options.AudienceKeys,
 		}
 		if err := json.Unmarshal(options.Scorer, &inputs[i].Scorer); err != nil {
 			return nil, err

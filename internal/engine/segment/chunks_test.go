@@ -7,15 +7,16 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 )
 
-// visitExtendedSegments gives visit, for each scheme, an extended segment and the postings of all its terms.
-func visitExtendedSegments(t *testing.T, visit func(*testing.T, *Segment, []Postings)) {
+// visitSegments gives visit, for each scheme, a segment and the postings of all its terms.
+func visitSegments(t *testing.T, visit func(*testing.T, *Segment, []Postings)) {
 	for name := range testSchemes {
 		t.Run(name, func(t *testing.T) {
-			built := buildSegment(NewBuilder(mustParseScheme(t, name)), generateDocuments(1, 5000, 30))
-			s, _, err := Merge([]MergeInput{{Segment: built, NeedsExtension: true}})
-			require.NoError(t, err)
+			s := buildSegment(NewBuilder(mustParseScheme(t, name)), generateDocuments(1, 5000, 30))
+			s.PrepareChunks()
 			var terms []Postings
 			for iterator := (termIterator{dictionary: &s.dictionary}); iterator.advance(); {
 				terms = append(terms, Postings{})
@@ -43,18 +44,21 @@ func computeChunkImpacts(s *Segment, p *Postings) map[uint32]byte {
 
 func TestChunkListsBoundTheImpactsOfExactlyTheirChunks(t *testing.T) {
 	forms := map[chunkListForm]bool{}
-	visitExtendedSegments(t, func(t *testing.T, s *Segment, terms []Postings) {
+	visitSegments(t, func(t *testing.T, s *Segment, terms []Postings) {
 		const scale = 100
 		random, sums := rand.New(rand.NewPCG(1, 1)), make([]uint16, (s.GetChunkCount()+ChunkBlockSize-1)&^(ChunkBlockSize-1))
-		evenChunks := make([]uint64, len(sums)/64)
-		for chunk := uint32(0); chunk < s.GetChunkCount(); chunk += 2 {
-			evenChunks[chunk/64] |= 1 << (chunk % 64)
+		var builder ChunkListBuilder
+		locator := s.NewChunkLocator()
+		if require.Equal(t, s.documents.chunkStride == 4, locator == nil, "only windows of 9 tokens at a stride of 4 overlap deeply"); locator == nil {
+			return
 		}
 		for i := range terms {
 			if terms[i].GetCount() < minRankedCount && i%16 != 0 {
 				continue
 			}
-			list, impacts := &terms[i].ChunkList, computeChunkImpacts(s, &terms[i])
+			list, err := builder.BuildList(s, locator, &terms[i], func(int) error { return nil })
+			require.NoError(t, err)
+			impacts := computeChunkImpacts(s, &terms[i])
 			firstDocument := random.Uint32N(2500)
 			first, end := s.GetFirstChunk(firstDocument), s.GetFirstChunk(firstDocument+2500)
 			clear(sums)
@@ -72,46 +76,10 @@ func TestChunkListsBoundTheImpactsOfExactlyTheirChunks(t *testing.T) {
 				}
 			}
 			require.True(t, slices.Equal(slices.Compact(expected), list.AppendDocuments(nil, s, firstDocument, firstDocument+2500)), "term %d", i)
-			var evenCount uint64
-			for chunk := range impacts {
-				evenCount += uint64(1 - chunk%2)
-			}
-			require.Equal(t, evenCount, list.CountChunks(evenChunks))
 			forms[list.form] = true
 		}
 	})
 	require.Len(t, forms, 3)
-}
-
-func TestPhraseFilterHasEveryPairAndFewOthers(t *testing.T) {
-	visitExtendedSegments(t, func(t *testing.T, s *Segment, terms []Postings) {
-		keys := make([][]PairKey, s.GetPositionCount()+1)
-		for _, term := range slices.DeleteFunc(terms, func(p Postings) bool { return p.PairKey == 0 }) {
-			for _, position := range term.AppendRange(nil, 0, s.GetPositionCount()) {
-				keys[position] = append(keys[position], term.PairKey)
-			}
-		}
-		hasPair := func(position int, first, second PairKey) bool {
-			var selector PairSelector
-			selector.AddPair(first, second)
-			// One position is tested in each row, and two in their intersection.
-			return len(selector.SelectPositions(s, slices.Repeat([]uint32{uint32(position)}, 1+position%2), 0)) > 0
-		}
-		pairCount, falseCount := 0, 0
-		for position := range len(keys) - 1 {
-			for _, first := range keys[position] {
-				for _, second := range keys[position+1] {
-					if !hasPair(position, first, second) || !hasPair(max(position-MaxPairOffset, 0), first, second) {
-						t.Fatalf("the filter lacks a pair at position %d", position)
-					}
-					if pairCount++; hasPair(position, first, second+1+PairKey(position%1000)) {
-						falseCount++
-					}
-				}
-			}
-		}
-		require.Less(t, 4*falseCount, pairCount)
-	})
 }
 
 func TestChunkKernelsEqualPortableVersions(t *testing.T) {
@@ -147,4 +115,24 @@ func TestSelectionByBitmapEqualsAFilter(t *testing.T) {
 		require.Equal(t, expected, selectByBitmapPortable(make([]uint32, 0, count), positions, bitmap, offset, shift))
 		require.Equal(t, expected, selectByBitmap(positions, bitmap, offset, shift))
 	}
+}
+
+// The file was written by a release that stored chunk lists and a phrase filter.
+func TestExtendedSegmentMergesIntoThePlainOne(t *testing.T) {
+	_, entries, err := OpenFile(blockcache.New(), "testdata/version4_extended.segments")
+	require.NoError(t, err)
+	extended, plain := entries[0].Segment, buildSegment(NewBuilder(mustParseScheme(t, "window")), generateDocuments(1, 100, 30))
+	require.NotZero(t, extended.storedChunkCount)
+	merged, _, err := Merge([]MergeInput{{Segment: extended}})
+	require.NoError(t, err)
+	require.Equal(t, plain.data, merged.data)
+	require.NoError(t, extended.Read(func() error {
+		for terms := (termIterator{dictionary: &plain.dictionary}); terms.advance(); {
+			var expected, actual Postings
+			expected.Reset(plain, terms.location)
+			actual.Reset(extended, extended.FindTerm(terms.getTerm()))
+			require.Equal(t, []any{expected.Counts, expected.Champions, expected.Levels}, []any{actual.Counts, actual.Champions, actual.Levels})
+		}
+		return nil
+	}))
 }

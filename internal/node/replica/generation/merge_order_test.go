@@ -18,7 +18,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
-func TestQueriesMakeAWorkerExtendASegmentAndOrderItByAudience(t *testing.T) {
+func TestQueriesMakeAWorkerMergeSegmentsAndOrderThemByAudience(t *testing.T) {
 	const documentCount = 200
 	f := newFixture(t)
 	f.reopenGeneration(false)
@@ -50,8 +50,8 @@ func TestQueriesMakeAWorkerExtendASegmentAndOrderItByAudience(t *testing.T) {
 		return hits, slices.Collect(index.GetSegments())[0]
 	}
 	expected, first := searchIndex()
-	for deadline := time.Now().Add(testTimeout); !first.IsExtended() || first.GetDocumentCount() < documentCount; _, first = searchIndex() {
-		require.False(t, time.Now().After(deadline), "the segment was not extended")
+	for deadline := time.Now().Add(testTimeout); first.GetDocumentCount() < documentCount; _, first = searchIndex() {
+		require.False(t, time.Now().After(deadline), "the segments were not merged")
 		f.index.getOrgIndex(f.catalog.GetOrg(org)).startMerges(false)
 	}
 	f.requireIndexEqualsStore()

@@ -1,0 +1,3 @@
+# Searches of large organizations
+
+The measurements are being written up.
