@@ -24,6 +24,4 @@ type Snapshot struct {
 type Source interface {
 	// GetGrants returns nil if there is no index yet, or if one principal is allowed most documents.
 	GetGrants() *Snapshot
-	// CanRead reports whether a document has ordinal, and the user may read it.
-	CanRead(ordinal uint32) bool
 }

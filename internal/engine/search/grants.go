@@ -20,18 +20,21 @@ const (
 	// locating one document and probing the terms in it.
 	postingsPerListedDocument = 32
 	minListedDocuments        = 8
+	// Beyond maxListedDocuments, the cached sets cost less than locating each document.
+	maxListedDocuments = 1024
 )
 
 // maskBuilder turns a user's grants into masks, which are the documents of a segment that the user may be able to read.
+//
+// It finds an ordinal by the index's current locations, which are ahead of the view. A document that is live in the view and
+// elsewhere by now has been deleted from its segment since, or that segment has left the index. listChanged covers both.
 type maskBuilder struct {
 	source grant.Source    // nil once it has been asked
 	grants *grant.Snapshot // nil if there are no masks
-	// canRead is nil once addresses is set.
-	canRead func(ordinal uint32) bool
-	// addresses are the sorted documents of grants.Ordinals, each below its segment's index.
-	addresses []uint64
-	// unlocated has the readable ones that the index has changed or merged since the view, or lacks.
-	unlocated  grant.Set
+	// locations are the sorted current ones of grants.Ordinals, if isLocated.
+	locations  []packedLocation
+	isLocated  bool
+	listed     []uint32          // of all segments
 	translated [][]translatedSet // parallel to grants.Sets, once a mask has been built
 	words      []uint64          // of all masks
 	translator setTranslator
@@ -39,69 +42,65 @@ type maskBuilder struct {
 
 func (b *maskBuilder) reset(source grant.Source) {
 	clear(b.translated)
-	*b = maskBuilder{source: source, translated: b.translated[:0], addresses: b.addresses[:0], words: b.words[:0], translator: b.translator}
-	b.translator.reset()
+	*b = maskBuilder{source: source, translated: b.translated[:0], locations: b.locations[:0], listed: b.listed[:0], words: b.words[:0], translator: b.translator}
+	b.translator.work = 0
 }
 
 func (b *maskBuilder) getGrants() *grant.Snapshot {
 	if b.source != nil {
-		if b.grants = b.source.GetGrants(); b.grants != nil {
-			b.canRead = b.source.CanRead
-		}
-		b.source = nil
+		b.grants, b.source = b.source.GetGrants(), nil
 	}
 	return b.grants
 }
 
-// locateOrdinals sets b.addresses and b.unlocated.
-func (b *maskBuilder) locateOrdinals(view *View) {
-	if b.canRead == nil {
-		return
-	}
-	// In a loop of their own, the cache misses overlap.
-	for _, ordinal := range b.grants.Ordinals {
-		view.locations.loadLocation(Ordinal(ordinal))
-	}
-	for _, ordinal := range b.grants.Ordinals {
-		if address, found := view.locateDocument(Ordinal(ordinal)); found {
-			b.addresses = append(b.addresses, address)
-		} else if b.canRead(ordinal) {
-			b.unlocated.Ordinals = append(b.unlocated.Ordinals, ordinal)
+// findLocations returns the locations of b.grants.Ordinals that are in source, in increasing order.
+func (b *maskBuilder) findLocations(view *View, source *snapshot) []packedLocation {
+	if !b.isLocated {
+		for _, ordinal := range b.grants.Ordinals {
+			b.locations = append(b.locations, view.locations.loadPacked(Ordinal(ordinal)))
 		}
+		slices.Sort(b.locations)
+		b.locations, b.isLocated = slices.Compact(b.locations), true
 	}
-	slices.Sort(b.addresses)
-	b.addresses, b.canRead = slices.Compact(b.addresses), nil
+	first := packLocation(source.slot, 0)
+	start, _ := slices.BinarySearch(b.locations, first)
+	end, _ := slices.BinarySearch(b.locations, first+packedLocation(len(source.ordinals)))
+	return b.locations[start:end]
 }
 
-// locateDocument uses the index's current location of ordinal, and so fails for a document that has
-// been changed or merged since the view was taken.
-func (v *View) locateDocument(ordinal Ordinal) (address uint64, found bool) {
-	current := v.locations.loadLocation(ordinal)
-	slot, document := current.slot, current.document
-	index, found := slices.BinarySearch(v.slots, slot)
-	if !found {
-		return 0, false
+// listChanged returns the documents of s that have been deleted since its view. It must follow the reading of the locations
+// that it completes. isValid is false if locations say nothing about s.
+func (s *snapshot) listChanged() (documents []uint32, isValid bool) {
+	if latest := s.latestDeleted.Load(); latest != nil {
+		documents = (*latest)[len(s.deleted):]
 	}
-	s := &v.segments[index]
-	return uint64(index)<<32 | uint64(document), int(document) < len(s.ordinals) && s.ordinals[document] == ordinal && s.isLive(document)
+	return documents, !s.isDetached.Load() && s.slot <= maxPackedSlot && len(s.ordinals) < 1<<documentBits
 }
 
-// getAddresses returns those of b.addresses that are in one segment.
-func (b *maskBuilder) getAddresses(sourceIndex uint32) []uint64 {
-	start, _ := slices.BinarySearch(b.addresses, uint64(sourceIndex)<<32)
-	end, _ := slices.BinarySearch(b.addresses, uint64(sourceIndex+1)<<32)
-	return b.addresses[start:end]
+// listDocuments returns increasing documents of source that include all readable ones. It must follow a true result of listsAll.
+func (b *maskBuilder) listDocuments(view *View, source *snapshot) (_ []uint32, isValid bool) {
+	start := len(b.listed)
+	for _, location := range b.findLocations(view, source) {
+		b.listed = append(b.listed, location.getDocument())
+	}
+	changed, isValid := source.listChanged()
+	if !isValid {
+		return nil, false
+	}
+	b.listed = append(b.listed, changed...)
+	slices.Sort(b.listed[start:])
+	return slices.Compact(b.listed[start:]), true
 }
 
-// listsAll reports whether b.addresses has all readable documents, and probing them costs less than searching postingCount postings.
-func (b *maskBuilder) listsAll(view *View, postingCount int) bool {
-	maxCount := postingCount / postingsPerListedDocument
+// listsAll reports whether b.grants.Ordinals has all readable documents, and probing them costs less than searching postingCount postings.
+func (b *maskBuilder) listsAll(postingCount int) bool {
+	maxCount := min(postingCount/postingsPerListedDocument, maxListedDocuments)
 	if maxCount < minListedDocuments || b.getGrants() == nil {
 		return false
 	}
 	maxCount -= len(b.grants.Ordinals)
 	for _, set := range b.grants.Sets {
-		if maxCount -= len(set.Ordinals) + len(set.Recent); set.Bitmap != nil || b.canRead == nil {
+		if maxCount -= len(set.Ordinals) + len(set.Recent); set.Bitmap != nil || b.isLocated {
 			return false
 		}
 	}
@@ -115,8 +114,7 @@ func (b *maskBuilder) listsAll(view *View, postingCount int) bool {
 		}
 		b.grants = listed
 	}
-	b.locateOrdinals(view)
-	return len(b.unlocated.Ordinals) == 0
+	return true
 }
 
 // estimateMaskCost returns the number of documents that can be rejected for the cost of one segment's mask.
@@ -146,16 +144,21 @@ func (b *maskBuilder) buildMask(view *View, sourceIndex uint32, documentCount in
 				return nil
 			}
 			bySlot = extendSlice(slices.Clone(bySlot), int(source.slot)+1)
-			bySlot[source.slot], b.translated[i] = b.translator.translateSet(set, source, bySlot[source.slot]), bySlot
+			bySlot[source.slot], b.translated[i] = b.translator.translateSet(set, view, source, bySlot[source.slot]), bySlot
 			view.grants.storeSets(b.grants.Version, set.Principal, bySlot)
 		}
 		addRuns(mask, bySlot[source.slot].runs)
 	}
-	if b.locateOrdinals(view); len(b.unlocated.Ordinals) > 0 {
-		addRuns(mask, b.translator.translateSet(&b.unlocated, source, translatedSet{}).runs)
+	for _, location := range b.findLocations(view, source) {
+		mask.AddBit(location.getDocument())
 	}
-	for _, address := range b.getAddresses(sourceIndex) {
-		mask.AddBit(uint32(address))
+	changed, isValid := source.listChanged()
+	if !isValid {
+		b.words = b.words[:start]
+		return nil
+	}
+	for _, document := range changed {
+		mask.AddBit(document)
 	}
 	return mask
 }

@@ -23,8 +23,7 @@ type testGrants struct {
 	isReadable []bool // by ordinal
 }
 
-func (g *testGrants) GetGrants() *grant.Snapshot  { return &g.Snapshot }
-func (g *testGrants) CanRead(ordinal uint32) bool { return g.isReadable[ordinal] }
+func (g *testGrants) GetGrants() *grant.Snapshot { return &g.Snapshot }
 
 // newTestGrants spreads the accepted documents of view and some others over all parts of a snapshot, or only lists them.
 func newTestGrants(view *View, accept func(Ordinal, uint64) bool, isListed bool) *testGrants {
@@ -97,5 +96,50 @@ func TestSearchesOfReadableRangesFindEachNewGrant(t *testing.T) {
 			require.Equal(t, pages[0], pages[1], "step=%d, query=%q", step, text)
 		}
 		require.Less(t, 10*rejectedCounts[1], rejectedCounts[0], "the grants must keep most documents from Accept")
+	}
+}
+
+// The sets are translated in the newest view, in which the documents are elsewhere, and then used in the older ones.
+func TestGrantsFindTheDocumentsThatHaveMovedSinceTheView(t *testing.T) {
+	scheme := mustParseScheme(t, analysis.BenchmarkSchemeJSON)
+	documents := make([]reference.Document, 2000)
+	for i := range documents {
+		documents[i] = reference.Document{ID: fmt.Sprint(i), Body: "vpn"}
+	}
+	granted := []uint32{5, 700, 1400, 1999}
+	for name, snapshot := range map[string]grant.Snapshot{
+		"listed": {Ordinals: granted},
+		"set":    {Version: 1, Sets: []grant.Set{{Bitmap: []uint64{0}, Ordinals: granted[:2], Recent: granted[2:3]}}, Ordinals: granted[3:]},
+	} {
+		index := buildIndex(scheme, documents...)
+		views := []*View{index.GetView()}
+		requireAllFound := func(maxRejectedCount int) {
+			for age, view := range slices.Backward(views) {
+				rejectedCount := 0
+				hits := searchView(t, view, parser.ParseQuery(scheme, "vpn", false), Options{
+					Limit: 10, Grants: &testGrants{Snapshot: snapshot}, Accept: func(ordinal Ordinal, _ uint64) bool {
+						if !slices.Contains(granted, uint32(ordinal)) {
+							rejectedCount++
+						}
+						return slices.Contains(granted, uint32(ordinal))
+					},
+				})
+				require.Len(t, hits, len(granted), "%s, view %d of %d", name, age, len(views))
+				require.LessOrEqual(t, rejectedCount, maxRejectedCount, name)
+			}
+		}
+		for _, ordinal := range granted {
+			index.Add(buildIndex(scheme, documents[ordinal]).GetView().sources[0], []Ordinal{Ordinal(ordinal)})
+			views = append(views, index.GetView())
+		}
+		requireAllFound(0)
+		merge := &Merge{GetAudienceKey: func(ordinal Ordinal) uint32 { return uint32(ordinal) % 7 }}
+		for _, m := range index.slots {
+			merge.addInput(m)
+		}
+		require.NoError(t, merge.Run())
+		index.FinishMerge(merge)
+		views, snapshot.Version = append(views, index.GetView()), 2
+		requireAllFound(2 * len(documents))
 	}
 }

@@ -28,6 +28,9 @@ type membership struct {
 	ordinals      []Ordinal // by document; immutable
 	deleteNumbers deleteNumbers
 	dead          deadSet
+	// latestDeleted is the current delete list, or nil. It and isDetached are written before the locations that they outdate.
+	latestDeleted atomic.Pointer[[]uint32]
+	isDetached    atomic.Bool
 	idOrder       atomic.Pointer[[]uint32] // see getIDOrder
 	// searchWork is the work of all searches with another scorer than that of the segment's impacts.
 	searchWork atomic.Int64
@@ -85,6 +88,7 @@ func newMember(s *segment.Segment, ordinals []Ordinal) *member {
 // deleteDocument marks a live document as dead.
 func (m *member) deleteDocument(document uint32) {
 	m.deleted = append(m.deleted, document)
+	m.latestDeleted.Store(new(m.deleted))
 	m.deleteNumbers.storeNumber(document, uint32(len(m.deleted)))
 	counts := segment.Counts{Documents: 1}
 	if m.tableError == nil {
@@ -155,8 +159,8 @@ func (x *Index) Remove(ordinal Ordinal) {
 	if m == nil {
 		return
 	}
-	x.setLocation(ordinal, 0, 0)
 	m.deleteDocument(document)
+	x.setLocation(ordinal, 0, 0)
 	if m.live.Documents == 0 {
 		x.detachMember(m)
 	}
@@ -194,6 +198,8 @@ func (x *Index) RemoveSegment(s *segment.Segment) []Ordinal {
 	if m == nil {
 		return nil
 	}
+	m.isCorrupt = true
+	x.detachMember(m)
 	var lost []Ordinal
 	for document, ordinal := range m.ordinals {
 		if m.isLive(uint32(document)) {
@@ -201,8 +207,6 @@ func (x *Index) RemoveSegment(s *segment.Segment) []Ordinal {
 			lost = append(lost, ordinal)
 		}
 	}
-	m.isCorrupt = true
-	x.detachMember(m)
 	return lost
 }
 
@@ -265,6 +269,7 @@ func (x *Index) detachMember(m *member) {
 	if m.slot == 0 {
 		return
 	}
+	m.isDetached.Store(true)
 	x.slots[m.slot-1], m.slot, x.view = nil, 0, nil
 	for len(x.slots) > 0 && x.slots[len(x.slots)-1] == nil {
 		x.slots = x.slots[:len(x.slots)-1]

@@ -19,12 +19,26 @@ const (
 // packedLocations is indexed by Ordinal. Views read it while the index writes it.
 type packedLocations []atomic.Uint32
 
+// packedLocation is a slot, and then documentBits of a document.
+type packedLocation uint32
+
+func packLocation(slot, document uint32) packedLocation {
+	return packedLocation(slot<<documentBits | document)
+}
+
+func (p packedLocation) getDocument() uint32 { return uint32(p) % (1 << documentBits) }
+
+func (p packedLocations) loadPacked(ordinal Ordinal) packedLocation {
+	if int(ordinal) >= len(p) {
+		return 0
+	}
+	return packedLocation(p[ordinal].Load())
+}
+
 // loadLocation returns the zero location for one that overflowed.
 func (p packedLocations) loadLocation(ordinal Ordinal) documentLocation {
-	if int(ordinal) < len(p) {
-		if packed := p[ordinal].Load(); packed != overflowed {
-			return documentLocation{packed >> documentBits, packed % (1 << documentBits)}
-		}
+	if packed := p.loadPacked(ordinal); packed != overflowed {
+		return documentLocation{uint32(packed) >> documentBits, packed.getDocument()}
 	}
 	return documentLocation{}
 }
@@ -48,7 +62,7 @@ func (t *locationTable) setLocation(ordinal Ordinal, next documentLocation) {
 		t.packed = append(t.packed, make(packedLocations, missing)...)
 	}
 	if next.slot <= maxPackedSlot && next.document < 1<<documentBits {
-		t.packed[ordinal].Store(next.slot<<documentBits | next.document)
+		t.packed[ordinal].Store(uint32(packLocation(next.slot, next.document)))
 		delete(t.overflow, ordinal)
 		return
 	}

@@ -58,8 +58,8 @@ func (s *matcher) resetMatches() {
 	default:
 		documents.ResetFull(documentCount)
 	}
-	for _, address := range s.listed {
-		documents.AddBit(uint32(address))
+	for _, document := range s.listed {
+		documents.AddBit(document)
 	}
 }
 

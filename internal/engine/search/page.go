@@ -132,3 +132,16 @@ func (l *documentLocator) getAddresses() []uint64 {
 	}
 	return l.addresses
 }
+
+// locateDocument uses the index's current location of ordinal, and so fails for a document that has
+// been changed or merged since the view was taken.
+func (v *View) locateDocument(ordinal Ordinal) (address uint64, found bool) {
+	current := v.locations.loadLocation(ordinal)
+	slot, document := current.slot, current.document
+	index, found := slices.BinarySearch(v.slots, slot)
+	if !found {
+		return 0, false
+	}
+	s := &v.segments[index]
+	return uint64(index)<<32 | uint64(document), int(document) < len(s.ordinals) && s.ordinals[document] == ordinal && s.isLive(document)
+}

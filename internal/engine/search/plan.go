@@ -93,7 +93,7 @@ type segmentPlan struct {
 	// lists holds the scored terms that the segment has: the required ones first, and then by frequency.
 	lists      []*termList
 	phrases    []*queryplan.Sequence // that every match of the plan contains
-	listed     []uint64              // if any, the addresses outside which no document is accepted
+	listed     []uint32              // if any, the documents outside which no document is accepted
 	maxScore   float64               // of the terms, and later of a lone prefix
 	isFinished bool
 	// mask is nil until unmaskedCount documents have repaid it.
@@ -217,12 +217,18 @@ func (s *planner) planSegments(first, end int) {
 	for i := range s.plans {
 		postingCount += s.plans[i].estimatePostingCount(q)
 	}
-	if s.masks.listsAll(l.view, postingCount) {
-		for i := range s.plans {
-			s.plans[i].listed = s.masks.getAddresses(s.plans[i].sourceIndex)
-		}
-		s.plans = slices.DeleteFunc(s.plans, func(plan segmentPlan) bool { return len(plan.listed) == 0 })
+	if !s.masks.listsAll(postingCount) {
+		return
 	}
+	count := 0
+	for _, plan := range s.plans {
+		var isValid bool
+		if plan.listed, isValid = s.masks.listDocuments(l.view, plan.source); !isValid || len(plan.listed) > 0 {
+			s.plans[count], count = plan, count+1
+		}
+	}
+	clear(s.plans[count:])
+	s.plans = s.plans[:count]
 }
 
 // getTermList returns the list of a scored term in one of the segments of the pass.

@@ -43,8 +43,9 @@ func (s *stepper) proposeBounded(known *termList) error {
 // searchListed considers the documents of s.listed.
 func (s *stepper) searchListed() error {
 	s.prober.bounded = s.prober.bounded[:0]
-	for bound, addresses := sumBounds(s.lists), s.listed; len(addresses) > 0; addresses = addresses[1:] {
-		s.prober.bounded = append(s.prober.bounded, pendingDocument{s.sourceIndex, uint32(addresses[0]), bound})
+	bound := sumBounds(s.lists)
+	for _, document := range s.listed {
+		s.prober.bounded = append(s.prober.bounded, pendingDocument{s.sourceIndex, document, bound})
 	}
 	return s.proposeBounded(nil)
 }

@@ -60,25 +60,23 @@ func (t *translatedSets) storeSets(version uint64, principal uint32, bySlot []tr
 
 // setTranslator finds the documents of grant.Sets in the segments of one index.
 type setTranslator struct {
-	// documentsByOrdinal is right for the ordinals of the segment with invertedID. Its other elements have any value.
-	documentsByOrdinal []uint32
-	invertedID         membershipID
-	documents          documentSet
+	documents documentSet
 	// work is the number of documents, ordinals and words that have been visited.
 	work int
 }
 
-func (t *setTranslator) reset() { t.invertedID, t.work = 0, 0 }
-
-// translateSet includes dead documents, so its result holds for every view. It continues from previous, if that is of source.
-func (t *setTranslator) translateSet(set *grant.Set, source *snapshot, previous translatedSet) translatedSet {
+// translateSet may omit dead documents, so its result holds for any view together with snapshot.listChanged. It continues
+// from previous, if that is of source.
+func (t *setTranslator) translateSet(set *grant.Set, view *View, source *snapshot, previous translatedSet) translatedSet {
 	if t.documents.ResetEmpty(len(source.ordinals)); previous.id == source.id {
+		if !t.addOrdinals(set.Recent[previous.recentCount:], view, source) {
+			return translatedSet{source.id, uint32(len(set.Recent)), previous.runs}
+		}
 		addRuns(t.documents, previous.runs)
-		t.addOrdinals(set.Recent[previous.recentCount:], source)
 	} else {
 		t.addBitmap(set.Bitmap, source)
-		t.addOrdinals(set.Ordinals, source)
-		t.addOrdinals(set.Recent, source)
+		t.addOrdinals(set.Ordinals, view, source)
+		t.addOrdinals(set.Recent, view, source)
 	}
 	var runs []wordRun
 	for i, word := range t.documents {
@@ -106,32 +104,15 @@ func (t *setTranslator) addBitmap(members documentSet, source *snapshot) {
 	}
 }
 
-func (t *setTranslator) addOrdinals(ordinals []uint32, source *snapshot) {
-	if len(ordinals) > 0 && t.invertedID != source.id {
-		t.invertOrdinals(source)
-	}
+// addOrdinals reports whether source has one of ordinals now.
+func (t *setTranslator) addOrdinals(ordinals []uint32, view *View, source *snapshot) (hasAny bool) {
+	first := packLocation(source.slot, 0)
 	for _, ordinal := range ordinals {
-		if int(ordinal) >= len(t.documentsByOrdinal) {
-			continue
-		}
-		if document := t.documentsByOrdinal[ordinal]; int(document) < len(source.ordinals) && source.ordinals[document] == Ordinal(ordinal) {
+		if document := uint32(view.locations.loadPacked(Ordinal(ordinal)) - first); document < uint32(len(source.ordinals)) {
 			t.documents.AddBit(document)
+			hasAny = true
 		}
 	}
 	t.work += len(ordinals)
-}
-
-// invertOrdinals sets t.documentsByOrdinal. Of several documents with one ordinal, only the last was ever live.
-func (t *setTranslator) invertOrdinals(source *snapshot) {
-	documents := t.documentsByOrdinal
-	for document, ordinal := range source.ordinals {
-		if int(ordinal) >= len(documents) {
-			if ordinal == NoOrdinal {
-				continue
-			}
-			documents = extendSlice(documents, int(ordinal)+1)
-		}
-		documents[ordinal] = uint32(document)
-	}
-	t.documentsByOrdinal, t.invertedID, t.work = documents, source.id, t.work+len(source.ordinals)
+	return hasAny
 }

@@ -223,7 +223,7 @@ func (m *Matcher) GetGrants() *grant.Snapshot {
 	return &m.grants
 }
 
-// CanRead implements grant.Source.
+// CanRead reports whether a document has ordinal, and the user may read it.
 func (m *Matcher) CanRead(ordinal uint32) bool {
 	return m.passesACL(m.view.documents.getSlot(ordinal))
 }
