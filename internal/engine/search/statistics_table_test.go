@@ -14,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/queryplan"
 	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/testing/corpus"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -100,4 +101,24 @@ func TestTableKeepsATermsShareOfTheChunksAfterLongDocumentsAreDeleted(t *testing
 	estimated := LookUpStatistics(parseWords(scheme, "vpn"), buildTable(t, index, 1))
 	require.EqualValues(t, 100, estimated.ChunkCount)
 	require.InDelta(t, 50, estimated.ChunkFrequencies[0], 1)
+}
+
+func BenchmarkBuildStatisticsTable(b *testing.B) {
+	const documentCount, segmentDocumentCount = 100_000, 5000
+	scheme, index := mustParseScheme(b, analysis.BenchmarkSchemeJSON), NewIndex()
+	source := corpus.NewSynthetic(corpus.Config{Seed: 1, OrgDocumentCounts: []int{documentCount}})
+	for first := 0; first < documentCount; first += segmentDocumentCount {
+		builder, ordinals := segment.NewBuilder(scheme), make([]Ordinal, segmentDocumentCount)
+		for i := range ordinals {
+			document := source.GetDocument(first+i, 0)
+			builder.Add(segment.Document{ID: document.ID, Title: []byte(document.Title), Body: []byte(document.Body)})
+			ordinals[i] = Ordinal(first + i)
+		}
+		index.Add(builder.Finish(), ordinals)
+	}
+	for b.Loop() {
+		table, err := index.GetView().BuildStatisticsTable(1, 1, func() {})
+		require.NoError(b, err)
+		b.ReportMetric(float64(len(table.Terms)), "terms")
+	}
 }
