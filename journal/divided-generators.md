@@ -1,0 +1,46 @@
+# Dividing the largest organization among load generators
+
+## Problem
+
+In [the first run at full size](full-size-dabfccc8.md), each generator owned whole organizations. The largest holds 12% of the corpus, and its machine lost 3 to 6 cores to its host.
+That machine set the time of the bulk load (204 of 253 s), the organization's p99, and the revocation p99 of the load, whose probe ran there too.
+
+The checker's rules compare times: a query that *starts* after a revocation was *acknowledged* must not show the document. The machines' clocks differ by tens of milliseconds, which is more than a request takes.
+
+## Options
+
+| Option | What the check loses | Verdict |
+| --- | --- | --- |
+| Merge the histories by wall clock, with a tolerance | Every violation shorter than the tolerance, about 50 ms. A larger offset gives false violations. | No |
+| The owner times each request, and a follower only relays it | A whole loaded round trip at each end (p50 3 to 7 ms, p99 35 to 97), and the owner still handles every request | No |
+| Divide the documents, with their writes, among the generators | Nothing for probes, but every ordinary query concerns all generators' writes. All histories must be merged, and memberships have no natural owner. | Not needed |
+| **Writes and probes stay with the owner. Ordinary queries are shared, and converted with proven bounds.** | About one *fastest* round trip, and only for the followers' ordinary queries | Chosen |
+
+Writes and their probes are an estimated 40% of a generator's work, so the owner keeps about 5% of the total, against a fair share of 8 to 10%. The probes are what tests the instant after an acknowledgement,
+and they stay on the writer's clock. Comparisons with the reference stay there too.
+
+The leader asks each follower for its queries and its clock 50 times a second. A reading lies between the request and the reply, whatever the network does. Intersecting these intervals, with 0.1% for drift,
+leaves the fastest recent round trip. A query's start gets the least offset and its end the greatest, so the recorded interval contains the real one and the checker needs no change.
+
+| Measurement | Result |
+| --- | --- |
+| Growth of an interval, 3 generators on loopback and 4 busy cores | p50 0.3 ms, at most 0.6 |
+| The same in a simulation with one-way delays of 0.2 ms plus an exponential 3 ms | p50 under 2 ms |
+| Planted defects that only the followers' queries could show: ignored removal of a member, older version applied, forgotten tombstone, ignored filter | All four found, and none without a defect (`TestQueriesOfFollowersShowDefectsInTheLargestOrganization`) |
+
+**A wrong guess:** I first converted each query with the reading that came with it. The simulation suspended a follower for 5 s while a request was in flight. That reading's interval was 5 s wide and so
+consistent with the old offset, and a query that had ended after the suspension was dated too early. Queries now wait for one more reading, which shows the step.
+
+## The bulk load
+
+No rule depends on the order of the load's writes, because nothing else touches a document until the load has ended. So the leader hands out ranges of documents to whichever follower has a free request, and afterwards
+tells each owner which of its ranges were acknowledged. The sender's history has every attempt with another result than `applied`. The leader sends no documents, which leaves its machine to the probe of revocations.
+
+There is one queue for each owner's organizations. With a single shuffled queue, 28% of the requests would include the largest organization, and all would pile up behind it until its partitions had split (not run).
+
+Since the owners learn exact ranges, a load can also end early and the run go on. One try at full size is too expensive to lose to a slow load.
+
+## What remains
+
+A slow generator now delays a tenth of all queries instead of all of one organization's, so it can still set the p99. Each window of the report names that case. Of a generator's CPU time under the live load, 23% generates
+documents, mostly to draw query words from them, 22% is system calls and 8% decodes JSON. The traffic has to stay comparable, so the remedy is more generators: up to 16 help on `large`.
