@@ -22,6 +22,7 @@ const (
 	timelineStride        = 2
 	machineSampleTimeout  = 10 * time.Second
 	localMachineName      = "local"
+	freeDiskMetric        = "genswitch_node_disk_build_bytes"
 	loadPhase             = "load"
 )
 
@@ -102,8 +103,8 @@ type recordedMachine struct {
 	machineSource
 	name    string
 	samples []recordedSample
-	// freeDiskBytes is what builds may still use, as the node last reported it.
-	freeDiskBytes *float64
+	// metrics are the last that the node has reported, or nil.
+	metrics map[string]float64
 }
 
 // machineRecorder samples every machine.
@@ -184,10 +185,9 @@ func (r *machineRecorder) addSample(machine *recordedMachine, sample recordedSam
 	if r.timeline != nil && len(machine.samples)%timelineStride == 0 {
 		_ = r.timeline.Encode(sample) // Closing its compressor reports a failed write.
 	}
-	if byteCount, found := sample.Metrics["genswitch_node_disk_build_bytes"]; found {
-		machine.freeDiskBytes = &byteCount
+	if len(sample.Metrics) > 0 {
+		machine.metrics, sample.Metrics = sample.Metrics, nil
 	}
-	sample.Metrics = nil
 	machine.samples = append(machine.samples, sample)
 	if !slices.Contains(r.phaseNames, sample.Phase) {
 		r.phaseNames = append(r.phaseNames, sample.Phase)
@@ -226,11 +226,23 @@ func (r *machineRecorder) formatExtremes() (text string) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if nodes := slices.DeleteFunc(slices.Clone(r.machines), func(m *recordedMachine) bool { return m.freeDiskBytes == nil }); len(nodes) > 0 {
-		fullest := slices.MinFunc(nodes, func(a, b *recordedMachine) int { return cmp.Compare(*a.freeDiskBytes, *b.freeDiskBytes) })
-		text += fmt.Sprintf("; %s has %s of disk left for builds", fullest.name, formatMegabytes(int64(*fullest.freeDiskBytes)))
+	if nodes := slices.DeleteFunc(slices.Clone(r.machines), func(m *recordedMachine) bool { return m.metrics == nil }); len(nodes) > 0 {
+		fullest := slices.MinFunc(nodes, func(a, b *recordedMachine) int {
+			return cmp.Compare(a.metrics[freeDiskMetric], b.metrics[freeDiskMetric])
+		})
+		text += fmt.Sprintf("; %s has %s of disk left for builds", fullest.name, formatMegabytes(int64(fullest.metrics[freeDiskMetric])))
 	}
 	return text
+}
+
+// sumMetric adds the last value of each node.
+func (r *machineRecorder) sumMetric(name string) (sum float64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, machine := range r.machines {
+		sum += machine.metrics[name]
+	}
+	return sum
 }
 
 // isClusterIdle is true if no machine is sampled.

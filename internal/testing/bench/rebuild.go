@@ -167,6 +167,7 @@ func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffi
 func (r *rebuildRun) timeJob(ctx context.Context, job workload.Job) error {
 	var replicaErr, routerErr, writebackErr error
 	var writeback sync.WaitGroup
+	jobCtx, endJob := context.WithCancel(ctx)
 	probeRouters := func() {
 		if r.mayLackMachine != nil && r.mayLackMachine() {
 			r.result.Job.RouterWaits = append(r.result.Job.RouterWaits, 0)
@@ -187,7 +188,7 @@ func (r *rebuildRun) timeJob(ctx context.Context, job workload.Job) error {
 		case workload.PhaseServePrevious, workload.PhaseServeAgain:
 			probeRouters()
 		case workload.PhaseServe:
-			writeback.Go(func() { r.result.Job.Writeback, writebackErr = r.measureWriteback(ctx) })
+			writeback.Go(func() { r.result.Job.Writeback, writebackErr = r.measureWriteback(ctx, jobCtx) })
 			var probe sync.WaitGroup
 			probe.Go(probeRouters)
 			r.result.Job.ReplicaWait, replicaErr = r.waitUntilReplicasAnswer(ctx)
@@ -205,6 +206,7 @@ func (r *rebuildRun) timeJob(ctx context.Context, job workload.Job) error {
 		}
 	}
 	timings, err := r.runMainJob(ctx, job)
+	endJob()
 	writeback.Wait()
 	figures := &r.result.Job
 	figures.SnapshotBytes, figures.Build, figures.Cutover = timings.SnapshotBytes, timings.Build, timings.Cutover

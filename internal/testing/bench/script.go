@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -307,7 +308,10 @@ func (r *scriptRun) executeOperation(ctx context.Context, step scriptStep) error
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	defer r.workload.MarkPhase("after " + step.line)
+	if !r.options.FollowsInput {
+		// Without a file, any time can pass until the next line.
+		defer r.workload.MarkPhase("after " + step.line)
+	}
 	defer r.breakdown.endPeriod()
 	if step.kind == stepJob {
 		return r.runJob(ctx, step)
@@ -398,5 +402,8 @@ func (r *ScriptResult) WriteText(w io.Writer) error {
 	if r.Report == nil {
 		return writeTables(w, "The answers have not been checked.\n\n"+text.String())
 	}
-	return r.writeText(w, r.Report.Phases, text.String())
+	otherPhases := slices.DeleteFunc(slices.Clone(r.Report.Phases), func(phase history.PhaseFigures) bool {
+		return slices.ContainsFunc(r.Breakdown.Periods, func(period *Period) bool { return period.Name == phase.Name })
+	})
+	return r.writeText(w, otherPhases, text.String())
 }

@@ -33,7 +33,7 @@ func (r *scriptRun) runJob(ctx context.Context, step scriptStep) error {
 	if previous := recorder.periods[job.FirstPeriod-1]; strings.Contains(previous.Name, string(stepServe)+" ") && previous.TrafficCoreCount == coreCount {
 		job.FirstPeriod--
 	}
-	run := &rebuildRun{environment: r.environment, result: job.Result}
+	run := &rebuildRun{environment: r.environment, result: job.Result, machines: recorder.machines}
 	run.mayLackMachine = func() bool { return r.faultCount.Load() > 0 || recorder.machines.failingCount.Load() > 0 }
 	periods := map[workload.Phase]*Period{}
 	err := run.timeJob(ctx, workload.Job{

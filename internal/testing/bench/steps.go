@@ -98,7 +98,9 @@ func (e *environment) waitUntilSettled(ctx context.Context, stableDuration, time
 		}
 		if cluster.MapVersion != mapVersion || cluster.MoveCount > 0 {
 			changeTime, mapVersion = time.Now(), cluster.MapVersion
-			e.progress.printStatus(fmt.Sprintf("%d partitions, %d moves", len(cluster.Partitions), cluster.MoveCount))
+			if len(e.config.MonitorAddresses) == 0 {
+				e.progress.printStatus(fmt.Sprintf("%d partitions, %d moves", len(cluster.Partitions), cluster.MoveCount))
+			}
 		}
 		if isSettled = time.Since(changeTime) >= stableDuration && isIdle(); isSettled || time.Since(start) > timeout {
 			return cluster, isSettled, nil

@@ -65,10 +65,10 @@ func (r *Result) formatPhases() string {
 }
 
 func formatPhases(phases []history.PhaseFigures) string {
-	text := "Phase\tQueries\tp50\tp99\tLargest organization p99\tEdit p99\tRevocation p99\tStale, refused, failed\n"
+	text, header := "", "Phase\tQueries\tp50\tp99\tLargest organization p99\tEdit p99\tRevocation p99\tStale, refused, failed\n"
 	for _, p := range phases {
 		if p.RequestCount > 0 {
-			text += fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%s\t%s\t%d, %d, %d\n", p.Name, p.Queries.Count,
+			text = cmp.Or(text, header) + fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%s\t%s\t%d, %d, %d\n", p.Name, p.Queries.Count,
 				formatDuration(p.Queries.P50), formatDuration(p.Queries.P99), formatDuration(p.LargestOrgQueries.P99),
 				formatDuration(p.Edits.P99), formatDuration(p.Revocations.P99), p.StaleCount, p.RefusedCount, p.FailedCount)
 		}

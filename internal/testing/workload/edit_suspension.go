@@ -12,6 +12,8 @@ import (
 const (
 	// maxSuspendedDocumentCount bounds the cost of the brute-force reference.
 	maxSuspendedDocumentCount = 6000
+	// Without such an organization, the smallest one is compared, up to this size.
+	maxSmallestOrgDocumentCount = 2 * maxSuspendedDocumentCount
 	// comparisonsPerPeriod is the number of queries that are compared in each Traffic.SuspensionPeriod.
 	comparisonsPerPeriod = 24
 	// largestOrgStride says how often the largest organization, which spans partitions, is chosen.
@@ -25,7 +27,12 @@ func (r *trafficRun) suspendOrgEdits(ctx context.Context, random *rand.Rand) {
 	orgs := r.events.ownOrgs
 	first := slices.IndexFunc(orgs, func(org *orgLayout) bool { return org.DocumentCount <= maxSuspendedDocumentCount })
 	if first < 0 {
-		return
+		if first = len(orgs) - 1; orgs[first].DocumentCount > maxSmallestOrgDocumentCount {
+			if orgs[first].Index == r.events.orgs[len(r.events.orgs)-1].Index {
+				r.logger.Warn("no answer is compared with the reference, because every organization is too large", "max_documents", maxSmallestOrgDocumentCount)
+			}
+			return
+		}
 	}
 	for period := 0; ; period++ {
 		org := orgs[first+random.IntN(len(orgs)-first)]

@@ -54,7 +54,7 @@ func (w *Workload) connectFollowers(ctx context.Context, config Config) error {
 		if err := cmp.Or(err, f.callMethod(ctx, "Start", assignment, new(Empty))); err != nil {
 			return fmt.Errorf("%w; it must have the same token and version", err)
 		}
-		w.followers.transfers.Go(func() error { return w.keepSharedSearchesRecorded(transferCtx, f) })
+		w.followers.transfers.Go(func() error { return f.keepSharedSearchesRecorded(transferCtx, w) })
 	}
 	return nil
 }

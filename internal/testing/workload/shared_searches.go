@@ -45,11 +45,11 @@ func (s *generatorService) TakeSharedSearches(_ Empty, reply *SharedSearches) er
 
 // keepSharedSearchesRecorded copies the searches of f to the leader's history, which has the organization's writes, until
 // ctx ends and once more after that. It converts searches only after a further reading, which shows a step of the clock before their end.
-func (w *Workload) keepSharedSearchesRecorded(ctx context.Context, f *follower) error {
+func (f *follower) keepSharedSearchesRecorded(ctx context.Context, w *Workload) error {
 	var pending []history.Search
 	for {
 		isLast := ctx.Err() != nil
-		taken, err := w.takeSharedSearches(context.WithoutCancel(ctx), f)
+		taken, err := f.takeSharedSearches(context.WithoutCancel(ctx), w)
 		if err != nil {
 			return err
 		}
@@ -67,7 +67,7 @@ func (w *Workload) keepSharedSearchesRecorded(ctx context.Context, f *follower) 
 	}
 }
 
-func (w *Workload) takeSharedSearches(ctx context.Context, f *follower) ([]history.Search, error) {
+func (f *follower) takeSharedSearches(ctx context.Context, w *Workload) ([]history.Search, error) {
 	ctx, cancel := context.WithTimeout(ctx, notifyTimeout)
 	defer cancel()
 	var reply SharedSearches
