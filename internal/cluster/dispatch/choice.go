@@ -17,8 +17,6 @@ const (
 	busyCostFactor, losingCostFactor = 5, 65
 	// A replica keeps its organizations up to costTolerance times the lowest cost.
 	costTolerance = 2
-	// A node at maxHedgeUtilization is saturated, since links, writes and other processes use some of its cores.
-	maxHedgeUtilization = 1.0
 	// While most replicas are short of memory, their searches mostly wait for the disk, and so count for 1/pagingLoadDivisor.
 	// Leaving the preferred one would read the partition from another disk (journal/cold-reads.md).
 	pagingLoadDivisor, pagingCostTolerance = 4, 4
@@ -97,21 +95,4 @@ func (d *Dispatcher) chooseNode(target Target, replicas []clustermap.Node, draw 
 		go d.measureRoundTrip(replicas[other])
 	}
 	return replicas[index], true
-}
-
-// hasBetterReplica reports whether a read of target that has waited for the nodes of running can gain from a hedge. It cannot if the
-// other replicas are saturated, or cost much more: it is then probably waiting for one of those in its barrier.
-func (d *Dispatcher) hasBetterReplica(target Target, replicas, running []clustermap.Node, waitTime time.Duration) bool {
-	estimates, _ := d.estimateReplicas(make([]replicaEstimate, 0, balance.UsualReplicaCount), target, replicas)
-	runningCost, otherCost := math.Inf(1), math.Inf(1)
-	for i, estimate := range estimates {
-		switch {
-		case estimate.health != responsive:
-		case slices.Contains(running, replicas[i]):
-			runningCost = min(runningCost, estimate.computeWaitCost())
-		case estimate.utilization < maxHedgeUtilization:
-			otherCost = min(otherCost, estimate.computeWaitCost())
-		}
-	}
-	return otherCost <= max(costTolerance*runningCost, float64(waitTime)/4)
 }
