@@ -119,8 +119,8 @@ func TestUserWithManyGroupsIsResolvedOnlyInASlot(t *testing.T) {
 		record.Operations = append(record.Operations, storetest.NewMembership(splitOrg, fmt.Sprint(i), "user:many", 1, true))
 	}
 	n.applyRecord(r, record)
-	// An organization gets one slot of two cores.
-	n.readService.readLimiter = query.NewLimiter(2, isNeverPaging)
+	// An organization gets one slot of one core.
+	n.readService.readLimiter = query.NewLimiter(1, isNeverPaging)
 	server := query.NewServer(query.Config{Source: n, Limiter: n.readService.readLimiter, Metrics: query.NewMetrics(nil), IsPaging: isNeverPaging})
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
