@@ -43,3 +43,17 @@ searches. The cause was the precision of an estimate: a search weight under 1/64
 
 The model assumes that a move copies as fast as a node grows. Do splits and moves keep up with a bulk load on real disks, and how much disk does a node need meanwhile?
 Six machines with the 10 GB of text that each has in `large` can answer that.
+
+**They do not keep up.** 20 GB in 20 organizations loaded in 132 s, and the moves ended 98 s later. A replica of 1 to 2 GB took 35 to 60 s, against 6.5 s a GB on an idle machine, and the three replicas of a partition move
+one after another, all fed by its leader. Several small partitions moved forth and back. The fullest node used 12.6 GB at the peak and 7.8 at the end.
+For the 41 GB of `large` that extrapolates to a quarter of an hour. Snapshots from followers, for all three replicas at once, are the next step.
+
+## The pause of a split
+
+Splits of 320,000 documents paused their partitions for 0.4 to 0.9 s in that run, so one of 16 GiB would take 3 to 7 s (extrapolated). On an idle machine, the child's catalog takes 0.13 s for 500,000 documents,
+and then the parent's removals 0.16 s beside 0.14 s for the child's segments. Two designs remove that work from apply. Neither is built.
+
+| Design | Obstacle |
+| --- | --- |
+| Apply writes only to the store until the catalogs are ready | Over 50 callers rely on the catalog being as current as the store, and queries would still wait. |
+| Both sides clone the catalog and the index, hide the other side's hashes in `View`, and delete them in the background | The index then has documents that the catalog lacks. That changes no score only where a table of statistics is used. This one is preferred. |

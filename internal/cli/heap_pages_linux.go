@@ -65,3 +65,19 @@ func findHeapRange() (start, end uintptr) {
 	}
 	return start, end
 }
+
+// collapseExecutablePages maps the program's code and constants with huge pages, which all its processes share. A kernel or a
+// filesystem without those for files refuses. journal/huge-code-pages.md has the gain.
+func collapseExecutablePages() {
+	process, err := procfs.Self()
+	if err != nil {
+		return
+	}
+	path, _ := process.Executable()
+	mappings, _ := process.ProcMaps()
+	for _, mapping := range mappings {
+		if mapping.Pathname == path && !mapping.Perms.Write {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, mapping.StartAddr, mapping.EndAddr-mapping.StartAddr, unix.MADV_COLLAPSE)
+		}
+	}
+}

@@ -7,3 +7,5 @@ import "context"
 func reserveHugeHeap(int64) {}
 
 func keepHeapInHugePages(context.Context) {}
+
+func collapseExecutablePages() {}
