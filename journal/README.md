@@ -136,6 +136,7 @@ are those of the commit and machine that an entry describes.
 | --- | --- |
 | [Splits](splits.md) | How does a partition split while it serves? |
 | [Batches of edits](edit-batches.md) | When may an edit wait for others? |
+| [Huge code pages](huge-code-pages.md) | What do huge pages for the executable gain? |
 | [Partition sizes](partition-sizes.md) | How many partitions should an organization have, whatever the order of its load? |
 | [Readers](readers.md) | When does a partition get a read-only replica? |
 | [Placement](placement.md) | Which replica moves, and when is it ready? |
