@@ -36,6 +36,7 @@ var allowedImports = map[string][]string{
 	"internal/cli/transfer":            {"client", "internal/base"},
 	"internal/cli/localcluster":        {"internal/cluster"},
 	"internal/testing":                 {"internal/cli/transfer", "internal/cli/localcluster", "internal/engine"},
+	"internal/testing/simulator":       {"internal/testing", "internal/node", "internal/router"},
 	"internal/cli":                     {"internal/node", "internal/router", "internal/testing", "internal/cli/transfer"},
 	"cmd":                              {"internal/cli"},
 	"examples":                         {"client"},
