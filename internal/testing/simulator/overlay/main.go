@@ -63,6 +63,9 @@ var patches = []patch{
 	insertAfter("runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{",
 		"waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true, waitReasonSyncWaitGroupWait: true,\n"+
 			"waitReasonChanReceive: true, waitReasonChanSend: true, waitReasonSelect: true,"),
+	// A cleanup runs outside the simulation, at any time. A step waits for one that holds its mutex, such as that of unix.Mmap.
+	insertAfter("runtime/proc.go", "func internal_sync_runtime_canSpin(i int) bool {",
+		"if getg().isSimulated() && gcCleanups.running.Load() > 0 { mcall(gosched_m); return true }"),
 	insertAfter("runtime/sema.go", "func internal_sync_nanotime() int64 {", "if gp := getg(); gp.bubble != nil { return gp.bubble.now }"),
 
 	// Random numbers come from the seed. Goroutine 1 initializes packages, some of which draw the seeds of hashes.
