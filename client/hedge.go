@@ -19,7 +19,7 @@ func (c *Client) sendHedged(ctx context.Context, firstIndex int, outgoing reques
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := c.routers[firstIndex]
-	delay, results := outgoing.class.GetHedgeDelay(first.load.IsSlow() || first.load.IsStalling()), make(chan hedgeResult, 1)
+	delay, results := outgoing.class.GetHedgeDelay(first.load.IsSlow()), make(chan hedgeResult, 1)
 	timer := time.AfterFunc(delay, func() {
 		hedge := c.sendHedge(ctx, firstIndex, outgoing)
 		if results <- hedge; hedge.index >= 0 && hedge.err == nil {

@@ -69,7 +69,7 @@ func (r *router) probeIfDue() {
 	r.probeTime = time.Now()
 }
 
-// measureRoundTrip sends the probe that balance.StallDetector has admitted. Unlike /readyz, its path waits for no node.
+// measureRoundTrip sends the probe that balance.DelayEstimator has admitted. Unlike /readyz, its path waits for no node.
 func (r *router) measureRoundTrip() {
 	defer r.load.EndProbe()
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
@@ -144,11 +144,15 @@ func (r *router) sendRequest(ctx context.Context, outgoing request, output any) 
 		// The body stays here until the router reads it, so a paused router cannot apply a call that was given up.
 		httpRequest.Header.Set("Expect", "100-continue")
 	}
+	startTime := time.Now()
 	response, err := r.settings.httpClient.Do(httpRequest)
 	if err != nil {
 		return detachCause(ctx, err)
 	}
 	defer func() { _ = response.Body.Close() }()
+	if routerTime, isKnown := api.ParseServerTiming(response.Header.Get(api.ServerTimingHeader)); isKnown && outgoing.class != nil {
+		r.load.RecordDelay(max(time.Since(startTime)-routerTime, 0))
+	}
 	var body bytes.Buffer
 	body.Grow(int(min(max(response.ContentLength, 0), 1<<20)) + bytes.MinRead)
 	if _, err := body.ReadFrom(progress.NewReader(ctx, response.Body)); err != nil {

@@ -25,9 +25,9 @@ func WithRouterObserver(ctx context.Context, observe func(routerIndex int)) cont
 // selectRouter returns the index of the next router in turn that is ready, and neither slower nor busier than the others.
 // It returns avoidedIndex, which may be -1, only if no other router is ready.
 func (c *Client) selectRouter(avoidedIndex int) int {
-	candidates := make([]balance.Candidate, 0, 16)
+	candidates, now := make([]balance.Candidate, 0, 16), time.Now()
 	for index, target := range c.routers {
-		cost := target.load.EstimateCost(0)
+		cost := target.load.EstimateCost(now)
 		if target.isUnready.Load() {
 			cost += unreadyRouterCost
 		} else if index == avoidedIndex {

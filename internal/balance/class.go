@@ -33,7 +33,11 @@ type Class struct {
 
 // RecordAnswer adds the latency of an answer, and returns the median before it.
 func (c *Class) RecordAnswer(latency time.Duration) time.Duration {
-	c.decreaseHedgeDelay()
+	if c.hasLostHedge.Load() {
+		c.decreaseHedgeDelay(hedgeDelayDecrease)
+	} else {
+		c.decreaseHedgeDelay(initialDecrease)
+	}
 	median := max(cmp.Or(time.Duration(c.median.Load()), latency), minMedian)
 	c.median.Store(int64(median + time.Duration(cmp.Compare(latency, median))*median/medianStepDivisor))
 	return median
@@ -52,11 +56,13 @@ func (c *Class) getUsualHedgeDelay() time.Duration {
 	return cmp.Or(time.Duration(c.hedgeDelay.Load()), InitialHedgeDelay)
 }
 
-func (c *Class) decreaseHedgeDelay() {
-	factor := initialDecrease
-	if c.hasLostHedge.Load() {
-		factor = hedgeDelayDecrease
-	}
+// RecordSpareCapacity follows RecordAnswer if the server stalls at times and has idle cores, so that hedges pay. While all answers
+// are such, the delay settles where 4% of the requests send a hedge that loses.
+func (c *Class) RecordSpareCapacity() {
+	c.decreaseHedgeDelay(hedgeDelayDecrease * hedgeDelayDecrease * hedgeDelayDecrease)
+}
+
+func (c *Class) decreaseHedgeDelay(factor float64) {
 	c.hedgeDelay.Store(max(int64(factor*float64(c.getUsualHedgeDelay())), int64(minHedgeDelay)))
 }
 

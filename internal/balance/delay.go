@@ -42,6 +42,9 @@ func (e *DelayEstimator) RecordDelay(delay time.Duration) {
 func (e *DelayEstimator) addSampleLocked(delay time.Duration) {
 	now := time.Now()
 	weight := min(float64(now.Sub(e.sampleTime))/float64(delayTimeConstant), maxSampleWeight)
+	if delay < e.mean && e.mean > 2*MinDelay {
+		weight /= 2 // A machine that stalls answers some probes at once.
+	}
 	e.mean, e.sampleTime = e.mean+time.Duration(weight*float64(min(delay-e.mean, maxSampleExcess))), now
 }
 

@@ -24,13 +24,13 @@ const (
 
 	// parallelRequestCount requests in flight double a server's cost.
 	parallelRequestCount = 4
-	// CostTolerance is the ratio to the lowest cost up to which a server is acceptable.
-	CostTolerance = 1.5
+	// costTolerance is the ratio to the lowest cost up to which a server is acceptable.
+	costTolerance = 1.5
 )
 
-// Server is what one caller has measured of one server.
+// Server is what a client has measured of one router. All routers get the same requests, so their latencies are comparable too.
 type Server struct {
-	StallDetector
+	DelayEstimator
 	// RunningCount is the number of the caller's requests in flight.
 	RunningCount atomic.Int64
 	slownessBits atomic.Uint64
@@ -54,11 +54,10 @@ func (s *Server) RecordFailure() { s.addSample(failedSlowness) }
 // IsSlow reports whether the server's latency raises its cost.
 func (s *Server) IsSlow() bool { return s.getSlowness() > normalSlowness }
 
-// EstimateCost returns 1 for an idle server of normal speed, and more for any other. It adds
-// extraRequestCount, such as the requests of other callers, to RunningCount.
-func (s *Server) EstimateCost(extraRequestCount float64) float64 {
+// EstimateCost returns 1 for an idle server of normal speed and short round trips, and more for any other.
+func (s *Server) EstimateCost(now time.Time) float64 {
 	slowness := max(1, s.getSlowness()/normalSlowness)
-	return max(slowness*slowness, s.EstimateStallFactor()) * (1 + max(0, float64(s.RunningCount.Load())+extraRequestCount)/parallelRequestCount)
+	return max(slowness*slowness, float64(s.EstimateDelay(now))/float64(MinDelay)) * (1 + float64(s.RunningCount.Load())/parallelRequestCount)
 }
 
 // Candidate is a server that could take a request.
@@ -68,12 +67,12 @@ type Candidate struct {
 	Cost float64
 }
 
-// ChooseCandidate returns the first index from startIndex on, wrapping around, whose cost is within CostTolerance of the
+// ChooseCandidate returns the first index from startIndex on, wrapping around, whose cost is within costTolerance of the
 // lowest. It returns -1 if all are excluded. With the lowest cost alone, all callers would choose the same server.
-// It calls sendProbe as StallDetector.AdmitProbe requires, for one of the slow or stalling servers that miss their turn.
+// It calls sendProbe as DelayEstimator.AdmitProbe requires, for one of the servers that miss their turn.
 // In an overload those can be hundreds.
 func ChooseCandidate(candidates []Candidate, startIndex int, sendProbe func(index int)) int {
-	minCost := math.Inf(1)
+	minCost, now := math.Inf(1), time.Now()
 	for _, candidate := range candidates {
 		minCost = min(minCost, candidate.Cost)
 	}
@@ -82,13 +81,13 @@ func ChooseCandidate(candidates []Candidate, startIndex int, sendProbe func(inde
 	}
 	probedIndex, avoidedCount := 0, 0
 	for index := startIndex % len(candidates); ; index = (index + 1) % len(candidates) {
-		if candidates[index].Cost <= CostTolerance*minCost {
+		if candidates[index].Cost <= costTolerance*minCost {
 			if avoidedCount > 0 && candidates[probedIndex].Server.AdmitProbe(false) {
 				sendProbe(probedIndex)
 			}
 			return index
 		}
-		if skipped := candidates[index].Server; skipped != nil && skipped.recordMissedTurn() {
+		if skipped := candidates[index].Server; skipped != nil && skipped.recordMissedTurn(now) {
 			if avoidedCount++; rand.IntN(avoidedCount) == 0 {
 				probedIndex = index
 			}
@@ -96,14 +95,10 @@ func ChooseCandidate(candidates []Candidate, startIndex int, sendProbe func(inde
 	}
 }
 
-func (s *Server) recordMissedTurn() (isAvoided bool) {
-	switch {
-	case s.IsStalling():
-		s.slownessBits.Store(0) // The stalls explain the latency, and probes will find their end.
-	case s.IsSlow():
+func (s *Server) recordMissedTurn(now time.Time) (isAvoided bool) {
+	if s.IsSlow() {
 		s.slownessBits.Store(math.Float64bits(skipDecay * s.getSlowness()))
-	default:
-		return false
+		return true
 	}
-	return true
+	return s.EstimateDelay(now) > MinDelay
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -145,6 +146,10 @@ func writeStreamedBody(output io.Writer, body any) error {
 func (x *exchange) writeHeader(result response) {
 	header := x.writer.Header()
 	header.Set("Cache-Control", "no-store")
+	// An end user gets no exact time, which also depends on documents that the user cannot read.
+	if x.class == classQuery && result.status < http.StatusBadRequest && x.claims != nil && x.claims.User == "" {
+		header.Set(api.ServerTimingHeader, api.FormatServerTiming(time.Since(x.startTime)))
+	}
 	if _, isProblem := result.body.(*problem); isProblem {
 		header.Set("Content-Type", "application/problem+json")
 	} else if result.body != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/balance"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
@@ -58,11 +59,22 @@ func (d *Dispatcher) hasBetterReplica(target Target, replicas, running []cluster
 	return otherCost <= max(costTolerance*runningCost, float64(waitTime)/waitTimePerDelay)
 }
 
+// isSlowReplica reports whether the round trips to a replica take costTolerance times as long as those to another of the partition id.
+// It gets reads only because the others are busy, or to detect its recovery.
+func (d *Dispatcher) isSlowReplica(replica *peer, id keyspace.PartitionID, now time.Time) bool {
+	maxOtherDelay := replica.EstimateDelay(now) / costTolerance
+	if maxOtherDelay <= balance.MinDelay {
+		return false
+	}
+	replicas, _ := d.getReplicas(id) // The attempt's outcome reports the error.
+	return slices.ContainsFunc(replicas, func(node clustermap.Node) bool { return d.getPeer(node.ID).EstimateDelay(now) < maxOtherDelay })
+}
+
 // recordOutcome learns from the first answer for a target.
 func (c *readCall[Reply]) recordOutcome(index int, answer batchResult[Reply]) {
 	d, state, id := c.dispatcher, &c.states[index], c.Targets[index].PartitionID
 	overtakenNodes := state.running[:slices.Index(state.running, answer.node)]
-	d.getPeer(answer.node.ID).recordAnswer(id)
+	d.getPeer(answer.node.ID).recordWin(id)
 	if len(overtakenNodes) == 0 && (len(state.running) > 1 || state.isLong) && c.Class != nil {
 		c.Class.RecordLostHedge(state.hedgeDelay)
 	}

@@ -28,8 +28,8 @@ const (
 
 	// A loss rate is a moving mean over a partition's reads. It rises faster than it falls, so it stays high between stalls.
 	// A stale reply has more weight, since the next will be stale too.
-	answerWeight, lossWeight, staleLossWeight = 1.0 / 32, 1.0 / 8, 1.0 / 2
-	minLossRate                               = 0.01
+	winWeight, lossWeight, staleLossWeight = 1.0 / 32, 1.0 / 8, 1.0 / 2
+	minLossRate                            = 0.01
 )
 
 // peerLoad is what the replies of one node have shown of its work.
@@ -98,7 +98,7 @@ func (p *peerLoad) recordLoss(id keyspace.PartitionID, weight float64) {
 	p.updateLossRate(id, 1, weight)
 }
 
-func (p *peerLoad) recordAnswer(id keyspace.PartitionID) { p.updateLossRate(id, 0, answerWeight) }
+func (p *peerLoad) recordWin(id keyspace.PartitionID) { p.updateLossRate(id, 0, winWeight) }
 
 func (p *peerLoad) updateLossRate(id keyspace.PartitionID, sample, weight float64) {
 	p.mutex.Lock()
