@@ -49,6 +49,35 @@ func (c *Condition) GetName() string { return string(c.parsed.name) }
 // MatchesValue takes an encoded value, or nil for an absent attribute.
 func (c *Condition) MatchesValue(value []byte) bool { return c.parsed.matchesValue(value, &c.buffer) }
 
+// RetainArrays removes the documents whose value, which is an array, fails c. retainAny must remove those in which no single element
+// satisfies a part of c.
+func (c *Condition) RetainArrays(documents *bitset.BitSet, retainAny func(*Condition, *bitset.BitSet)) {
+	p := c.parsed
+	removeRetained := func(part *condition, retain func(*Condition, *bitset.BitSet)) {
+		retained := documents.Clone()
+		retain(&Condition{parsed: part}, retained)
+		documents.InPlaceDifference(retained)
+	}
+	for i := range p.sets {
+		retainAny(&Condition{parsed: &condition{name: p.name, sets: p.sets[i : i+1]}}, documents)
+	}
+	if p.bounds != nil {
+		bounded := *p
+		bounded.sets, bounded.exists, bounded.negated = nil, nil, nil
+		retainAny(&Condition{parsed: &bounded}, documents)
+	}
+	if hasValue := (&condition{name: p.name, exists: new(true)}); p.exists != nil && *p.exists {
+		retainAny(&Condition{parsed: hasValue}, documents)
+	} else if p.exists != nil {
+		removeRetained(hasValue, retainAny)
+	}
+	if p.negated != nil {
+		negated := *p.negated
+		negated.name = p.name
+		removeRetained(&negated, func(part *Condition, retained *bitset.BitSet) { part.RetainArrays(retained, retainAny) })
+	}
+}
+
 // ListNamedScalars returns the scalars to which c compares values. Unless hasBounds, c gives matchesOthers for every other
 // value whose Fingerprint has PlainScalarFlag.
 func (c *Condition) ListNamedScalars() (scalars [][]byte, matchesOthers, hasBounds bool) {

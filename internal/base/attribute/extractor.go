@@ -1,9 +1,11 @@
 package attribute
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/maphash"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -66,12 +68,44 @@ type Fingerprint uint64
 // PlainScalarFlag is set in the Fingerprint of a scalar, other than null, that a filter compares as it is written.
 const PlainScalarFlag Fingerprint = 1
 
+// ShortArrayFlag is set in the Fingerprint of an array of 1 to maxShortArrayLength elements.
+const ShortArrayFlag Fingerprint = 1 << 63
+
+const maxShortArrayLength = 12
+
+func isShortArray(value []byte) bool {
+	if value == nil || value[0] != tagArray {
+		return false
+	}
+	length := 0
+	for element, rest := cutField(value[1:]); element != nil && length <= maxShortArrayLength; element, rest = cutField(rest) {
+		length++
+	}
+	return 0 < length && length <= maxShortArrayLength
+}
+
+// FindDistinctElement returns one of the distinct elements of a value with ShortArrayFlag, among which null counts. It returns nil beyond the last.
+func FindDistinctElement(array []byte, index int) (_ []byte, isLast bool) {
+	distinct := make([][]byte, 0, maxShortArrayLength)
+	for element, rest := cutField(array[1:]); element != nil && len(distinct) < index+2; element, rest = cutField(rest) {
+		if !slices.ContainsFunc(distinct, func(other []byte) bool { return bytes.Equal(other, element) }) {
+			distinct = append(distinct, element)
+		}
+	}
+	if index >= len(distinct) {
+		return nil, true
+	}
+	return distinct[index], len(distinct) == index+1
+}
+
 var fingerprintSeed = maphash.MakeSeed()
 
 // ComputeFingerprint takes nil for an absent attribute.
 func ComputeFingerprint(value []byte) Fingerprint {
-	fingerprint := max(Fingerprint(maphash.Bytes(fingerprintSeed, value))&^PlainScalarFlag, 2*PlainScalarFlag)
-	if value == nil || value[0] == tagNull || value[0] == tagArray || mayBeTimestamp(value) {
+	fingerprint := max(Fingerprint(maphash.Bytes(fingerprintSeed, value))&^(PlainScalarFlag|ShortArrayFlag), 2*PlainScalarFlag)
+	if isShortArray(value) {
+		return fingerprint | ShortArrayFlag
+	} else if value == nil || value[0] == tagNull || value[0] == tagArray || mayBeTimestamp(value) {
 		return fingerprint
 	}
 	return fingerprint | PlainScalarFlag

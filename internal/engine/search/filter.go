@@ -27,10 +27,17 @@ func (f *documentFilter) prefetchOrdinals() {
 	}
 }
 
-// listCandidatesIfDue sets Options.Candidates, once the rejected documents have cost as much as that does.
-func (f *documentFilter) listCandidatesIfDue(view *View) (err error) {
-	if f.options.Candidates == nil && f.options.ListCandidates != nil &&
-		f.rejectedCount > minRejectedCount+int(view.counts.Documents)/listedDocumentsPerRejection {
+// listCandidatesIfDue calls listCandidates once the rejected documents have cost as much as that does.
+func (f *documentFilter) listCandidatesIfDue(view *View) error {
+	if f.rejectedCount <= minRejectedCount+int(view.counts.Documents)/listedDocumentsPerRejection {
+		return nil
+	}
+	return f.listCandidates()
+}
+
+// listCandidates sets Options.Candidates, if the caller can supply them.
+func (f *documentFilter) listCandidates() (err error) {
+	if f.options.Candidates == nil && f.options.ListCandidates != nil {
 		f.options.Candidates, err = f.options.ListCandidates()
 	}
 	return err

@@ -47,11 +47,11 @@ func (s *ranker) evaluatePending() error { return s.evaluateBands(false) }
 // bound, and each band in document order.
 func (s *ranker) evaluateBands(isPartial bool) error {
 	for bandSize := max(s.collector.limit-len(s.collector.heap), minBandSize); len(s.pending) > 0; bandSize *= bandGrowth {
-		if s.prefixBound > 0 && !hasManyPrefixes(s.query) {
+		if s.prefixBound > 0 && !s.boundsEachDocument {
 			bandSize = max(bandGrowth*bandSize, minPrefixBandSize)
 		} else if s.prefixBound > 0 {
 			// Each band reads all completions again.
-			bandSize *= bandGrowth * bandGrowth
+			bandSize = max(bandGrowth*bandGrowth*bandSize, 2*minPrefixBandSize)
 		}
 		minBound, threshold := selectBound(s.pending, bandSize), s.getMinTermScore()
 		band, rest := s.band[:0], s.pending[:0]

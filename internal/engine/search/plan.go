@@ -91,10 +91,15 @@ type segmentPlan struct {
 	sourceIndex uint32
 	postings    []segment.Postings // parallel to Plan.Terms
 	// lists holds the scored terms that the segment has: the required ones first, and then by frequency.
-	lists      []*termList
-	phrases    []*queryplan.Sequence // that every match of the plan contains
-	listed     []uint32              // if any, the documents outside which no document is accepted
-	maxScore   float64               // of the terms, and later of a lone prefix
+	lists    []*termList
+	phrases  []*queryplan.Sequence // that every match of the plan contains
+	listed   []uint32              // if any, the documents outside which no document is accepted
+	maxScore float64               // of the terms, and later of the prefixes
+	// prefixBounds bound what each of a few prefixes adds to a score, and maxPrefixScore is their sum.
+	prefixBounds   [maxSteppedTermCount]float64
+	maxPrefixScore float64
+	// unrejected, unless nil, has the documents that searchPrefixesAlone may still add to the page.
+	unrejected documentSet
 	isFinished bool
 	// mask is nil until unmaskedCount documents have repaid it.
 	mask            documentSet
@@ -147,6 +152,8 @@ type planner struct {
 	saturations segment.FieldSaturations
 	// prefixBound bounds what prefixes add to the bound of a pending document.
 	prefixBound float64
+	// boundsEachDocument means that prefixScorer.bounds is valid for the pending documents.
+	boundsEachDocument bool
 	// usesMatchSet means that ranking applies prefixes, nested clauses or Plan.MinWordCount to each band, which must be in one segment.
 	usesMatchSet bool
 
@@ -282,6 +289,9 @@ func (s *planner) sortPlans() {
 // rankDocuments offers every competitive match to the collector.
 func (s *searcher) rankDocuments() error {
 	s.prefixBound, s.evaluator.expectsTerm = float64(s.query.ScoredPrefixCount)*s.prefixes.getMaxScore(), true
+	if s.boundsEachDocument = hasManyPrefixes(s.query); s.query.ScoredPrefixCount > 0 && !s.boundsEachDocument {
+		s.prefixBound = s.prefixes.boundFewPrefixes()
+	}
 	s.sortPlans()
 	if s.usesMatchSet {
 		return cmp.Or(s.visitSegments(s.searchTerms), s.searchPrefixesAlone(), s.visitSegments(s.searchUnscored))

@@ -52,6 +52,13 @@ func (s *prefixScorer) boundCompletion(list *termList) error {
 		raiseBound(&best[document], float32(list.computeBound(impacts)))
 	}
 	return s.visitReadable(&list.PositionList, func(positions []uint32) error {
+		if list.RestImpact == segment.MaxImpact {
+			// The few positions of a term without impacts cost less to weigh than its bound would later.
+			r.visitByDocument(source, positions, false, func(document uint32, positions []uint32) {
+				raiseBound(&best[document], float32(boundMargin*s.weight.weighPositions(s.evaluator.loadLayout(source, document), positions).score+minBound))
+			})
+			return s.lookup.AddWork(positionCost * len(positions))
+		}
 		r.documents = source.FindDocuments(r.documents, positions)
 		for i, bound := 0, float32(list.getRestBound()); i < len(r.documents); i++ {
 			raiseBound(&best[r.documents[i]], bound)
@@ -67,7 +74,7 @@ func raiseBound(bound *float32, other float32) {
 
 // getPrefixSlack returns the part of s.prefixBound that the prefixes cannot add to the score of a pending document of s.source.
 func (s *prefixScorer) getPrefixSlack(document uint32) float64 {
-	if !hasManyPrefixes(s.query) {
+	if !s.boundsEachDocument {
 		return 0
 	}
 	return s.prefixBound - float64(s.bounds.sums[document])

@@ -48,10 +48,12 @@ func (p *Prefetcher) LoadRows(s *Segment, documents []uint32) {
 	p.LoadAll()
 }
 
-// AddChunkTable is AddRecord if a Layout needs the document's record.
+// AddChunkTable adds the start of a document's record and its chunks' positions, if a Layout needs them.
 func (p *Prefetcher) AddChunkTable(s *Segment, document uint32) {
-	if viewRows[lengthsRow](s.documents.lengths)[document][regularLengthField].get() == 0 {
-		p.AddRecord(s, document)
+	const bytesPerChunk, maxBytes = 4, 8 * cacheLineSize
+	if row := &viewRows[lengthsRow](s.documents.lengths)[document]; row[regularLengthField].get() == 0 {
+		size := min(cacheLineSize/2+bytesPerChunk*int(row[chunkCountField].get()), maxBytes)
+		p.addRange(s.documents.records, int(getUint32(s.documents.recordOffsets, int(document))), size)
 	}
 }
 

@@ -39,6 +39,7 @@ func BenchmarkLists(b *testing.B) {
 		"byStatus":        {Sort: &api.Sort{Attribute: "status"}},
 		"byText":          {Sort: &api.Sort{Attribute: "requester"}},
 		"facets":          {Total: true, Facets: []string{"status", "tags"}},
+		"tagged":          {Total: true, Filter: map[string]any{"tags": "a7"}},
 		"months":          {Total: true, RangeFacets: map[string]api.RangeFacet{"created": {Interval: api.IntervalMonth, TimeZone: "Europe/Berlin"}}},
 		"ranked":          {},
 		"groups":          {GroupBy: "ticket"},

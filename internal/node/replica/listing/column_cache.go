@@ -9,6 +9,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 	"github.com/maypok86/otter/v2"
 
+	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
 
@@ -82,6 +83,26 @@ func (b columnBlock) findMaxCell() (maxCell uint64) {
 		}
 	}
 	return maxCell
+}
+
+// findFlagged returns the documents of b whose cells have attribute.ShortArrayFlag, or furtherElementFlag, which is the same bit.
+func (b *columnBlock) findFlagged() (flagged [wordsPerBlock]uint64) {
+	for i, word := range b.words {
+		var found uint64
+		for cells := b.getCells(i); word != 0; word &= word - 1 {
+			found |= word & -word & -(cells[getLowestBit(word)] / uint64(attribute.ShortArrayFlag))
+		}
+		flagged[i] = found
+	}
+	return flagged
+}
+
+// moveFlagged moves the result of findFlagged from b to documents.
+func (b *columnBlock) moveFlagged(documents *bitset.BitSet) {
+	flagged, words := b.findFlagged(), documents.Words()[b.first/64:]
+	for i := range b.words {
+		words[i], b.words[i] = flagged[i], b.words[i]&^flagged[i]
+	}
 }
 
 // getCells returns the cells of one of b.words.

@@ -14,7 +14,7 @@ type column struct {
 type columnKey struct {
 	kind      columnKind
 	attribute string
-	// partIndex selects a part of the sort keys.
+	// partIndex selects a part of the sort keys, or an element.
 	partIndex int
 }
 
@@ -24,6 +24,7 @@ const (
 	aclClassColumn columnKind = iota
 	writeTimestampColumn
 	fingerprintColumn
+	elementColumn
 	groupColumn
 	ascendingKeyColumn
 	descendingKeyColumn
@@ -47,6 +48,20 @@ func newAttributeColumn(view *catalog.View, key columnKey, convertValue func([]b
 func newFingerprintColumn(view *catalog.View, name string) column {
 	return newAttributeColumn(view, columnKey{kind: fingerprintColumn, attribute: name},
 		func(value []byte) uint64 { return uint64(attribute.ComputeFingerprint(value)) })
+}
+
+// furtherElementFlag is set in the cell of an element that is not the last. No scalar has that bit of a fingerprint.
+const furtherElementFlag = attribute.ShortArrayFlag
+
+// newElementColumn returns the fingerprint of one of the distinct elements of each short array. Those repeat far more than whole arrays do.
+func newElementColumn(view *catalog.View, name string, index int) column {
+	return newAttributeColumn(view, columnKey{elementColumn, name, index}, func(value []byte) uint64 {
+		element, isLast := attribute.FindDistinctElement(value, index)
+		if isLast {
+			return uint64(attribute.ComputeFingerprint(element))
+		}
+		return uint64(attribute.ComputeFingerprint(element) | furtherElementFlag)
+	})
 }
 
 func newGroupColumn(view *catalog.View, name string) column {

@@ -31,20 +31,42 @@ func (l *matchList) countCells(block *columnBlock) (zeroCount uint64) {
 // countValues returns the facet of an attribute.
 func (l *matchList) countValues(name string) (*pb.Facet, error) {
 	facet, reader := attribute.NewFacet(name), l.Documents.NewAttributeReader(name)
+	documents, arrays, hasManyValues := l.matches.Clone(), bitset.New(l.matches.Len()), false
+	l.countColumn(facet, newFingerprintColumn(l.Documents, name), documents, reader.GetValue, func(block *columnBlock) {
+		if hasManyValues = hasManyValues || l.table.count > l.getMaxWholeValueCount(); hasManyValues {
+			block.moveFlagged(arrays)
+		}
+	})
+	for index := 0; arrays.Any() && l.err == nil; index++ {
+		getElement := func(ordinal catalog.Ordinal) []byte {
+			element, _ := attribute.FindDistinctElement(reader.GetValue(ordinal), index)
+			return element
+		}
+		documents, arrays = arrays, documents.ClearAll()
+		l.countColumn(facet, newElementColumn(l.Documents, name, index), documents, getElement, func(block *columnBlock) {
+			continued := block.findFlagged()
+			copy(arrays.Words()[block.first/64:], continued[:len(block.words)])
+		})
+	}
+	return facet.Encode()
+}
+
+// countColumn adds documents to facet. getValue is equal for those with equal cells. It calls prepareBlock before it counts a block.
+func (l *matchList) countColumn(facet *attribute.Facet, c column, documents *bitset.BitSet, getValue func(catalog.Ordinal) []byte, prepareBlock func(*columnBlock)) {
 	flushCounts := func() {
 		for _, entry := range l.table.takeEntries() {
-			facet.AddValue(reader.GetValue(catalog.Ordinal(entry.value)), uint64(entry.count))
+			facet.AddValue(getValue(catalog.Ordinal(entry.value)), uint64(entry.count))
 		}
 		l.table.reset(maxMemoCount)
 	}
 	l.table.reset(maxMemoCount)
-	for block := range l.readColumn(newFingerprintColumn(l.Documents, name), &l.matches) {
+	for block := range l.readColumn(c, documents) {
+		prepareBlock(&block)
 		if l.countCells(&block); l.table.count > maxMemoCount-catalog.BlockSize {
 			flushCounts()
 		}
 	}
 	flushCounts()
-	return facet.Encode()
 }
 
 // countGroups returns the number of groups. If the request asks for a sample, count has only the matches that are groups by themselves.

@@ -10,7 +10,8 @@ import (
 )
 
 // A filter with more than maxColumnConditions is applied to one document at a time, so that it cannot fill the cache with columns.
-const maxColumnConditions = 16
+// That covers the most alternatives of a filter and of a query together.
+const maxColumnConditions = 256
 
 // A verdict holds for all documents with equal cells. It is the value of a tableEntry.
 const (
@@ -141,7 +142,11 @@ func (l *matchList) retainByValue(condition *attribute.Condition, documents *bit
 			l.table.addEntry(tableEntry{hash: hash, value: getVerdict(condition.MatchesValue(scalars[i]))})
 		}
 	}
+	arrays := bitset.New(documents.Len())
 	for block := range l.readColumn(newFingerprintColumn(l.Documents, name), documents) {
+		if l.table.count > len(scalars)+l.getMaxWholeValueCount() {
+			block.moveFlagged(arrays)
+		}
 		var named [wordsPerBlock]uint64
 		for i := 0; i < len(block.words) && !hasBounds; i++ {
 			var others uint64
@@ -152,6 +157,36 @@ func (l *matchList) retainByValue(condition *attribute.Condition, documents *bit
 		l.applyVerdicts(&block, checkValue)
 		for i := range block.words {
 			block.words[i] |= named[i]
+		}
+	}
+	if arrays.Any() {
+		condition.RetainArrays(arrays, l.retainByAnyElement)
+		documents.InPlaceUnion(arrays)
+	}
+}
+
+// getMaxWholeValueCount returns the number of distinct values from which decoding further arrays costs more than the columns of their elements.
+func (l *matchList) getMaxWholeValueCount() int {
+	const documentsPerDecodedValue = 64
+	return int(l.Documents.GetOrdinalCount()) / documentsPerDecodedValue
+}
+
+// retainByAnyElement removes the documents in whose short array no element satisfies condition. It tests each distinct element once.
+func (l *matchList) retainByAnyElement(condition *attribute.Condition, documents *bitset.BitSet) {
+	reader, unmatched := l.Documents.NewAttributeReader(condition.GetName()), documents.Clone()
+	documents.ClearAll()
+	l.table.reset(maxMemoCount)
+	for index := 0; unmatched.Any() && l.err == nil; index++ {
+		checkElement := func(ordinal catalog.Ordinal) uint32 {
+			element, _ := attribute.FindDistinctElement(reader.GetValue(ordinal), index)
+			return getVerdict(condition.MatchesValue(element))
+		}
+		for block := range l.readColumn(newElementColumn(l.Documents, condition.GetName(), index), unmatched) {
+			continued, matched := block.findFlagged(), documents.Words()[block.first/64:]
+			l.applyVerdicts(&block, checkElement)
+			for i, word := range block.words {
+				matched[i], block.words[i] = matched[i]|word, continued[i]&^word
+			}
 		}
 	}
 }

@@ -367,3 +367,29 @@ func convertHits(hits []search.Hit) (converted []reference.Hit) {
 	}
 	return converted
 }
+
+func TestArraysOfAnyLengthMatchReference(t *testing.T) {
+	m, principals := newModel(t, 1), []string{"everyone"}
+	// The first block is decoded whole, and the second by element.
+	for i := range catalog.BlockSize + 1000 {
+		tags := make([]any, m.random.IntN(16))
+		for j := range tags {
+			tags[j] = []any{nil, true, json.Number(fmt.Sprint(m.random.IntN(20))), fmt.Sprint("tag", m.random.IntN(30))}[min(m.random.IntN(8), 3)]
+		}
+		m.timestamp++
+		m.writeDocument(fmt.Sprint(i), modelDocument{"vpn", api.Attributes{"tags": tags}, &pb.ACL{Allow: principals}, m.timestamp})
+	}
+	state := m.pinState()
+	matches, _ := state.listMatches("vpn", principals, "")
+	for _, condition := range []any{
+		"tag7", []any{"tag1", true}, api.Range{GT: json.Number("15")}, api.Condition{All: []any{"tag1", "tag2"}}, api.Condition{Not: "tag7"},
+		api.Condition{Exists: new(false)}, api.Condition{Exists: new(true), Not: []any{true, "tag3"}},
+	} {
+		request := api.SearchRequest{Query: "vpn", Limit: 10, Total: true, Facets: []string{"tags"}, Filter: map[string]any{"tags": condition}}
+		converted := convertRequest(t, &request)
+		_, answer, err := state.findHits(t, converted, principals, nil)
+		require.NoError(t, err)
+		require.NotZero(t, answer.Total, condition)
+		state.checkCounts(t, converted, lists.ComputeAnswer(&request, matches), answer)
+	}
+}
