@@ -17,6 +17,7 @@ const IsEnabled = false
 type goroutineSet struct {
 	StepNanoseconds int64
 	IsPaused        bool
+	OnExit          func(code int)
 	Value           any
 }
 

@@ -92,7 +92,12 @@ func (p *Process) Restart() error {
 	ctx, e.terminate = context.WithCancel(context.Background())
 	p.running = e
 	p.applySettings()
-	e.goroutines.Start(func() { result <- p.main(ctx, slog.New(slog.NewTextHandler(logFile, nil))) })
+	reportExit := func(err error) {
+		e.goroutines.IsPaused = true // No step may precede the kill.
+		result <- err
+	}
+	e.goroutines.OnExit = func(code int) { reportExit(fmt.Errorf("exit code %d", code)) }
+	e.goroutines.Start(func() { reportExit(p.main(ctx, slog.New(slog.NewTextHandler(logFile, nil)))) })
 	go func() {
 		select {
 		case <-e.exited:

@@ -64,8 +64,8 @@ var patches = []patch{
 		"waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true, waitReasonSyncWaitGroupWait: true,\n"+
 			"waitReasonChanReceive: true, waitReasonChanSend: true, waitReasonSelect: true,"),
 	// A cleanup runs outside the simulation, at any time. A step waits for one that holds its mutex, such as that of unix.Mmap.
-	insertAfter("runtime/proc.go", "func internal_sync_runtime_canSpin(i int) bool {",
-		"if getg().isSimulated() && gcCleanups.running.Load() > 0 { mcall(gosched_m); return true }"),
+	insertAfter("runtime/sema.go", "func internal_sync_runtime_SemacquireMutex(addr *uint32, lifo bool, skipframes int) {",
+		"for getg().isSimulated() && gcCleanups.running.Load() > 0 { mcall(gosched_m) }"),
 	insertAfter("runtime/sema.go", "func internal_sync_nanotime() int64 {", "if gp := getg(); gp.bubble != nil { return gp.bubble.now }"),
 
 	// Random numbers come from the seed. Goroutine 1 initializes packages, some of which draw the seeds of hashes.
@@ -90,6 +90,7 @@ var patches = []patch{
 		`if (stringslite.HasPrefix(name, "/proc/") && !stringslite.HasPrefix(name, "/proc/self/cwd") || stringslite.HasPrefix(name, "/sys/")) && runtime.GetSimulatedProcess() != nil {
 			return nil, &PathError{Op: "open", Path: name, Err: syscall.ENOENT}
 		}`),
+	insertAfter("os/proc.go", "func Exit(code int) {", "if p := runtime.GetSimulatedProcess(); p != nil && p.OnExit != nil { p.OnExit(code); select {} }"),
 	insertAfter("os/file_unix.go", `"internal/poll"`, `"internal/stringslite"`),
 	insertAfter("syscall/syscall_linux.go", "func RawSyscall6(trap, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2 uintptr, err Errno) {", `switch trap {
 		case SYS_FSYNC, SYS_FDATASYNC, SYS_SYNC_FILE_RANGE, SYS_FALLOCATE, SYS_GETRUSAGE: return 0, 0, 0

@@ -11,6 +11,8 @@ type SimulatedProcess struct {
 	// StepNanoseconds is the virtual time that the core takes to run a goroutine until it blocks. It must be positive.
 	StepNanoseconds int64
 	IsPaused        bool
+	// OnExit, unless it is nil, replaces os.Exit. The calling goroutine then blocks indefinitely.
+	OnExit func(code int)
 	// Value belongs to the caller.
 	Value any
 
