@@ -36,8 +36,9 @@ const (
 
 // getTraffic suits two cores. Every write is followed by probes.
 func (s Schedule) getTraffic() workload.Traffic {
+	divisor := max(s.TrafficDivisor, 1)
 	return workload.Traffic{
-		QueriesPerSecond: 60, EditsPerSecond: 50, PermissionChangesPerSecond: 25, HelpdeskQueriesPerSecond: s.HelpdeskQueriesPerSecond,
+		QueriesPerSecond: 60 / divisor, EditsPerSecond: 50 / divisor, PermissionChangesPerSecond: 25 / divisor, HelpdeskQueriesPerSecond: s.HelpdeskQueriesPerSecond / divisor,
 		ProbeShare: 1, MaxInFlight: 256, SuspensionPeriod: 2 * time.Second,
 	}
 }
@@ -175,6 +176,7 @@ func (r *run) startCluster(ctx context.Context, config Config) error {
 	}
 	if _, err := r.overlays.addOverlay(func(plan clusterPlan) {
 		plan.impairTraffic(processes, processes, fault.Direction{Delay: s.NetworkDelay})
+		editPlans(processes, func(edited *fault.Plan) { edited.Bugs = s.Bugs })(plan)
 		for _, node := range slices.Concat(r.cluster.Nodes, r.cluster.SpareNodes) {
 			plan[node].BufferUnsyncedWrites = s.LosesUnsyncedWrites
 		}

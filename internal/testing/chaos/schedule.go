@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/testing/history"
 	"github.com/genswitch/genswitch/internal/testing/workload"
 )
@@ -56,6 +57,10 @@ type Schedule struct {
 	RepairedOrgs map[string]int
 	// SharingJobCount is the number of further main jobs, whose schemes have overrides and share indexes.
 	SharingJobCount int
+	// TrafficDivisor, if it is above 1, lowers all rates.
+	TrafficDivisor float64
+	// Bugs are injected in every process for the whole run.
+	Bugs []fault.Bug
 	// HasWordlessFiller makes the large writes, which truncate logs, cheap to index.
 	HasWordlessFiller bool
 }

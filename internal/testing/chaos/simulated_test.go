@@ -5,12 +5,14 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node"
 	"github.com/genswitch/genswitch/internal/node/replica/query"
@@ -20,6 +22,7 @@ import (
 var (
 	firstSimulatedSeed = flag.Uint64("first-seed", 1, "the first seed of a simulated test")
 	simulatedSeedCount = flag.Uint64("seed-count", 4, "the number of seeds of a simulated test")
+	simulatedBugs      = flag.String("bugs", "", "injected defects, separated by commas, with which random faults should fail")
 )
 
 // simulatedKinds adds the faults that need a simulated process.
@@ -81,10 +84,19 @@ func runSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
 	}
 }
 
+// Every busySeedInterval-th seed has the full traffic, with repairs and restores. The others meet as many faults in a third of the CPU time.
+const busySeedInterval = 5
+
 // drawSimulatedSchedule has a small corpus, since computation costs real time and no virtual time.
 func drawSimulatedSchedule(seed uint64) Schedule {
 	schedule := DrawSchedule(seed, simulatedKinds)
 	schedule.DocumentCount, schedule.HasWordlessFiller = schedule.DocumentCount/5, true
+	if seed%busySeedInterval != 0 {
+		schedule.TrafficDivisor, schedule.RepairedOrgs, schedule.DocumentCount = 6, nil, schedule.DocumentCount/2
+	}
+	for name := range strings.FieldsFuncSeq(*simulatedBugs, func(r rune) bool { return r == ',' }) {
+		schedule.Bugs = append(schedule.Bugs, fault.Bug(name))
+	}
 	return schedule
 }
 
