@@ -22,6 +22,7 @@ const (
 	SkipGate              Bug = "skip-gate"
 	AcknowledgeRouteEarly Bug = "acknowledge-route-early"
 	DelayRollback         Bug = "delay-rollback"
+	SkipSelfAudit         Bug = "skip-self-audit"
 	ScoreIndexedView      Bug = "score-indexed-view"
 )
 

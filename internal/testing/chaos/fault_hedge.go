@@ -26,7 +26,7 @@ func (j *injection) pauseBriefly(node process) error {
 	defer cancel()
 	for range busySearcherCount {
 		searchers.Go(func() {
-			for ctx.Err() == nil {
+			for len(j.schedule.RepairedOrgs) > 0 && ctx.Err() == nil {
 				j.repairs.ListDocuments(ctx)
 			}
 		})

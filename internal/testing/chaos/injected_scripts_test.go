@@ -28,7 +28,7 @@ type defectScript struct {
 }
 
 func (s *defectScript) injectBugs() error {
-	_, err := s.overlays.addOverlay(editPlans(s.cluster.GetProcesses(), func(plan *fault.Plan) { plan.Bugs = s.bugs }))
+	_, err := s.overlays.addOverlay(editPlans(s.cluster.GetProcesses(), func(plan *fault.Plan) { plan.Bugs = slices.Concat(plan.Bugs, s.bugs) }))
 	return err
 }
 
@@ -207,5 +207,48 @@ func searchStandbyAfterPut(s *defectScript) error {
 }
 
 func searchAfterCutover(s *defectScript) error {
-	return runInOrder(s.buildGeneration, s.injectBugs, func() error { return s.workload.CutOver(s.ctx, newGeneration) }, s.newSearchStep(nil))
+	return runInOrder(s.buildGeneration, s.injectBugs, s.cutOver, s.newSearchStep(nil))
+}
+
+func searchAfterRevocation(s *defectScript) error {
+	search := s.newSearchStep(func(search *history.Search) { search.User = "visitor" })
+	return runInOrder(s.newWriteStep(s.document.NewACL("everyone")), search, s.injectBugs, s.newWriteStep(s.document.NewACL()), search)
+}
+
+// searchSeveralDocuments reaches at least one that fault.OmitDocuments omits.
+func (s *defectScript) searchSeveralDocuments() (err error) {
+	const documentCount = 32
+	for offset := 0; offset < documentCount && err == nil; offset++ {
+		_, err = s.workload.SelectDocument(unsplitOrg, offset).SearchUntilAnswered(s.ctx, nil)
+	}
+	return err
+}
+
+func (s *defectScript) cutOver() error { return s.workload.CutOver(s.ctx, newGeneration) }
+
+func searchAllAfterCutover(s *defectScript) error {
+	return runInOrder(s.injectBugs, s.buildGeneration, s.cutOver, s.searchSeveralDocuments)
+}
+
+// searchReplicaThatMissedTheGate cuts over while the first node has an incomplete index, and takes no part in the gate.
+func searchReplicaThatMissedTheGate(s *defectScript) error {
+	late := s.cluster.Nodes[:1]
+	omitDocuments := editPlans(late, func(plan *fault.Plan) { plan.Bugs = append(plan.Bugs, fault.OmitDocuments, fault.StallVerifications) })
+	return runInOrder(s.injectBugs, func() error {
+		return s.runWithOverlay(omitDocuments, func() error {
+			return runInOrder(s.buildGeneration, s.waitUntilNoReplicaIsLate, s.cutOver, func() error {
+				return s.runWithOverlay(blockTraffic(s.cluster.Routers, s.cluster.Nodes[1:]), s.searchSeveralDocuments)
+			})
+		})
+	})
+}
+
+func (s *defectScript) waitUntilNoReplicaIsLate() error {
+	return waitUntil(s.ctx, "every replica has built the generation", func(ctx context.Context) error {
+		generation, err := s.api.GetGeneration(ctx, newGeneration)
+		if err == nil && len(generation.LateReplicas) > 0 {
+			return fmt.Errorf("late_replicas=%v", generation.LateReplicas)
+		}
+		return err
+	})
 }

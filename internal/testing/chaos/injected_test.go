@@ -37,6 +37,9 @@ var injectedDefects = []injectedDefect{
 	{[]fault.Bug{fault.StallReplay}, searchStandbyAfterPut, []history.Rule{history.RuleVisibility}},
 	{[]fault.Bug{fault.SkipGate}, runMainJob, []history.Rule{history.RuleGate}},
 	{[]fault.Bug{fault.AcknowledgeRouteEarly}, searchAfterCutover, []history.Rule{history.RuleNoEarlierRoute}},
+	{[]fault.Bug{fault.IgnoreCatalogACLs}, searchAfterRevocation, []history.Rule{history.RuleNoLeak}},
+	{[]fault.Bug{fault.SkipGate, fault.OmitDocuments}, searchAllAfterCutover, []history.Rule{history.RuleGate}},
+	{[]fault.Bug{fault.SkipSelfAudit}, searchReplicaThatMissedTheGate, []history.Rule{history.RuleGate}},
 }
 
 // runScript fails the test unless script reaches its end, and no process fails.

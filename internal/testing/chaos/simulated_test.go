@@ -129,13 +129,19 @@ func TestSimulatedSeedRepeatsExactly(t *testing.T) {
 
 func TestSimulatedScriptDetectsInjectedDefect(t *testing.T) {
 	for _, defect := range injectedDefects {
-		t.Run(defect.getName()+"-control", func(t *testing.T) {
-			simulator.MarkParallel(t)
-			simulator.Run(t, *firstSimulatedSeed, func(t *testing.T) { defect.checkControl(t, getSimulatedConfig()) })
-		})
-		t.Run(defect.getName(), func(t *testing.T) {
-			simulator.MarkParallel(t)
-			simulator.Run(t, *firstSimulatedSeed, func(t *testing.T) { defect.checkDetection(t, getSimulatedConfig()) })
-		})
+		// An organization with a table of statistics has another read protocol.
+		for _, tableDocumentCount := range []int{0, 20} {
+			config := getSimulatedConfig()
+			config.TableDocumentCount = tableDocumentCount
+			name := fmt.Sprint(defect.getName(), "-tables-", tableDocumentCount)
+			t.Run(name+"-control", func(t *testing.T) {
+				simulator.MarkParallel(t)
+				simulator.Run(t, *firstSimulatedSeed, func(t *testing.T) { defect.checkControl(t, config) })
+			})
+			t.Run(name, func(t *testing.T) {
+				simulator.MarkParallel(t)
+				simulator.Run(t, *firstSimulatedSeed, func(t *testing.T) { defect.checkDetection(t, config) })
+			})
+		}
 	}
 }

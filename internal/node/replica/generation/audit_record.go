@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/statefile"
@@ -39,14 +40,21 @@ func (ix *Index) RecordAudit(timestamp keyspace.Timestamp, failedOrgs map[string
 
 // NeedsAudit reports whether a gate has required a later audit than some organization has passed on this replica.
 func (ix *Index) NeedsAudit() bool {
-	last, required := ix.lastAudit.Load(), keyspace.Timestamp(ix.settings.Load().AuditTimestamp)
+	last, required := ix.lastAudit.Load(), ix.getRequiredAuditTimestamp()
 	return required != 0 && (last.timestamp < required || len(last.failedOrgs) > 0)
 }
 
 // NeedsAuditOfOrg is NeedsAudit for one organization, which does not answer until then.
 func (ix *Index) NeedsAuditOfOrg(org string) bool {
-	last, required := ix.lastAudit.Load(), keyspace.Timestamp(ix.settings.Load().AuditTimestamp)
+	last, required := ix.lastAudit.Load(), ix.getRequiredAuditTimestamp()
 	return required != 0 && (last.timestamp < required || last.failedOrgs[org])
+}
+
+func (ix *Index) getRequiredAuditTimestamp() keyspace.Timestamp {
+	if fault.IsInjected(fault.SkipSelfAudit) {
+		return 0
+	}
+	return keyspace.Timestamp(ix.settings.Load().AuditTimestamp)
 }
 
 // HasReached reports whether the changes of org up to timestamp are indexed. Otherwise it schedules them.
