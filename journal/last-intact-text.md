@@ -45,15 +45,18 @@ It is lost too if no snapshot, read or verifier has reached it yet, if the nodes
 
 Rejected: a peer that reads all texts of the range when asked. A returning node removes all its replicas at once, so unpaced reads would delay searches, and paced ones would keep unredacted replicas beyond the bound of an erasure.
 
-## What a complete fix needs
+## Keeping only the texts that are needed
 
-This design was not built.
+Three losses remained: after a crash, on full peers, and after the peers' restart. I had assumed that a fix must keep the whole copy until a voter has verified every text.
+That needs a new call, redaction of a removed replica, and room for the data twice. Each loss has a smaller cause:
 
-- **One condition for both deletions.** A removed replica and `discarded/` stay until a current voter has read every text of their key range intact, or has found it damaged in the kept copy too.
-  The condition cannot depend on the node's map, which is outdated at a start. The verifier records no result of a pass, so this needs a new call, at cluster version 2.
-- **A way to fetch from a kept copy.** `ReadStoredText` must fall back to it, and `fetchText` must ask nodes outside the placement. The `Redactor` opens the same store, so both must share one handle.
-- **Erasures meanwhile.** A kept copy must be [redacted](../docs/development/architecture.md#one-missed-erasure) within the bound of an erasure, and must not serve an erased text.
-  Redaction already covers `discarded/` and a replica that is kept after a missed split.
-- **A rule for disk space.** The verifier reads at most 256 texts a second, so a pass over a million takes more than an hour. A node that keeps `discarded/` until its new replicas are
-  verified needs room for both, and otherwise never gets them.
-- **Tests** with more nodes than replicas, where the replica has moved to another node, and with an erasure and a full disk while the copy is kept.
+| Loss | Change | Rejected |
+| --- | --- | --- |
+| The peers forget the damage | The store saves the set of unreadable keys. | A pass over all texts on request: over an hour for a million. |
+| The text is only in the log | The peers name its digest, and the node searches its log files for that. | Replaying before the removal changes the Raft protocol. Deriving the key from an entry is unsafe, since a timestamp depends on the state, and the entry may be uncommitted. |
+| The peers' disks are full | The node writes that text to `rescued/`, and repeats the offer. | Waiting with the removal would keep an unredacted replica. |
+| No peer has read the text yet | `discarded/` stays until the node's new replicas have their snapshots, if the disk has room. | Waiting regardless of space: the snapshots might never fit. |
+
+The three scripts pass. `TestDiscardedDataSuppliesATextWhoseDamageIsUnknown` fails without the last change. Its first version passed without it: restarting a peer made it index the text, and so repair it from the other.
+
+A text is still lost if nobody has noticed its damage when a replica is removed, or when `discarded/` must make room, and if the node is killed between a removal and its offer.

@@ -15,7 +15,6 @@ Code was written for each, and the bug still shows.
 
 | Rank | Bug | Result |
 | --- | --- | --- |
-| 1 | [`late_volume_loses_text_after_peers_restart`](bugs/late_volume_loses_text_after_peers_restart.md) | [Two attempts failed, and a third covers only known damage](last-intact-text.md). |
 | 1 | In an import, an older put passes a record without an `id` | [Three patches of the router's rule still leaked](lines-without-id.md). The importer's options were rejected on paper. |
 | 2 | [`alternating_lines_delay_revocation`](bugs/alternating_lines_delay_revocation.md) | [Both groupings broke the promised order](grouped-memberships.md). |
 | 2 | [`slow_text_misses_visibility_bound`](bugs/slow_text_misses_visibility_bound.md) | Indexing fell from 18 to 7 s, which a busy core exceeds. |
@@ -60,8 +59,6 @@ No fix was tried for these. Many are what remains after a fix, and some have a d
 
 | Rank | Bug |
 | --- | --- |
-| 1 | [`crashed_volume_loses_last_intact_text`](bugs/crashed_volume_loses_last_intact_text.md) |
-| 1 | [`full_peers_lose_last_intact_text`](bugs/full_peers_lose_last_intact_text.md) |
 | 1 | [Empty memberships after `recover`, if a survivor missed two restores](bugs/recover_opens_memberships_of_unlisted_restore.md) |
 | 2 | [`earlier_repair_forgets_its_mistake_before_finalization`](bugs/earlier_repair_forgets_its_mistake_before_finalization.md) |
 | 2 | [`large_put_delays_bulk_revocation`](bugs/large_put_delays_bulk_revocation.md) |

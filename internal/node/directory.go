@@ -23,6 +23,7 @@ const (
 	mapDeltaFileName = "cluster-map-delta"
 	probeFileName    = "disk-probe"
 	stateName        = "state"
+	rescuedName      = "rescued"
 	discardedName    = "discarded"
 	// Under discardedName.
 	salvagedLogName = "salvaged-log"

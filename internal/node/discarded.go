@@ -14,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/statefile"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica"
 )
@@ -36,7 +37,7 @@ const unknownNodeID clustermap.NodeID = 0
 
 // deleteDiscardedOnceUnneeded frees the data of earlier identities once no group can need it. It must
 // return before the member's own identity is discarded, which uses the same directory.
-func (m *member) deleteDiscardedOnceUnneeded(ctx context.Context, keepRedacted, offerTexts func(context.Context)) {
+func (m *member) deleteDiscardedOnceUnneeded(ctx context.Context, mayHaveNeededText func() bool, keepRedacted, offerTexts func(context.Context)) {
 	ids, err := m.directory.listDiscardedIdentities()
 	for m.waitForDeletionRetry(ctx, err) {
 		ids, err = m.directory.listDiscardedIdentities()
@@ -44,7 +45,7 @@ func (m *member) deleteDiscardedOnceUnneeded(ctx context.Context, keepRedacted, 
 	if err != nil {
 		return
 	}
-	if !m.keepDiscardedWhileNeeded(ctx, ids, keepRedacted) {
+	if !m.keepDiscardedWhileNeeded(ctx, func() bool { return m.mayNeedDiscardedData(ctx, ids) || mayHaveNeededText() }, keepRedacted) {
 		return
 	}
 	if offerTexts(ctx); ctx.Err() != nil {
@@ -57,13 +58,13 @@ func (m *member) deleteDiscardedOnceUnneeded(ctx context.Context, keepRedacted, 
 }
 
 // keepDiscardedWhileNeeded runs keepRedacted meanwhile. It returns false if ctx ends first.
-func (m *member) keepDiscardedWhileNeeded(ctx context.Context, ids []clustermap.NodeID, keepRedacted func(context.Context)) bool {
+func (m *member) keepDiscardedWhileNeeded(ctx context.Context, isNeeded func() bool, keepRedacted func(context.Context)) bool {
 	var redactor sync.WaitGroup
 	defer redactor.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	startRedactor := sync.OnceFunc(func() { redactor.Go(func() { keepRedacted(ctx) }) })
-	for m.mayNeedDiscardedData(ctx, ids) {
+	for isNeeded() {
 		if startRedactor(); !ctxtime.TrySleep(ctx, discardedCheckInterval) {
 			return false
 		}
@@ -92,10 +93,18 @@ func (m *member) offerDiscardedTexts(ctx context.Context) {
 	if err != nil {
 		m.Logger.Warn("cannot list the data of earlier identities", "error", err)
 	}
+	copies := make([]replica.TextCopy, len(paths))
 	for i, path := range paths {
-		paths[i] = filepath.Join(path, replicasName)
+		copies[i] = replica.TextCopy{Directory: filepath.Join(path, replicasName), LogDirectory: filepath.Join(path, logName)}
 	}
-	m.replicas.OfferDiscardedTexts(ctx, paths)
+	m.replicas.OfferDiscardedTexts(ctx, copies)
+}
+
+// keepOfferingRescuedTexts runs until ctx ends. Its interval also bounds the time for which an erased text stays rescued.
+func (m *member) keepOfferingRescuedTexts(ctx context.Context) {
+	for ctxtime.TrySleep(ctx, redactionInterval) {
+		m.replicas.OfferRescuedTexts(ctx)
+	}
 }
 
 // waitForDeletionRetry returns false if err is nil or fs.ErrNotExist, or if ctx ends.
@@ -125,6 +134,34 @@ func (m *member) mayNeedDiscardedData(ctx context.Context, ids []clustermap.Node
 	lacksLeader := func(group *clustermap.Partition) bool { return !hasLeaderWithMajority(group, descriptions) }
 	return slices.ContainsFunc(current.GetGroups(), lacksLeader) ||
 		slices.ContainsFunc(current.Nodes, func(node clustermap.Node) bool { return mayBeDiscarded(node.ID) && descriptions[node.ID] == nil })
+}
+
+// awaitsSnapshot reports whether a partition of this node has yet to send it a snapshot, for which it reads every text.
+// Until then, it may not know which of them only the discarded data has intact.
+func (m *member) awaitsSnapshot() bool {
+	loaded := m.replicas.InspectPartitions()
+	return slices.ContainsFunc(m.watcher.GetMap().Encoded.Partitions, func(partition *pb.PartitionInfo) bool {
+		isQueued := slices.ContainsFunc(partition.Placement.GetQueuedMoves(), func(move *pb.ReplicaMove) bool { return move.TargetNodeId == uint64(m.id) })
+		return loaded[partition.Id] == nil && (isQueued || slices.Contains(clustermap.ListPlacedNodes(partition.Placement), uint64(m.id)))
+	})
+}
+
+// hasSpaceBesideDiscardedState reports whether the disk could take the discarded data a second time.
+func (d *dataDirectory) hasSpaceBesideDiscardedState() bool {
+	usage, err := diskspace.Measure(d.filesystem, d.root)
+	return err == nil && usage.GetBuildBytes() > d.measureTree(filepath.Join(d.root, discardedName))
+}
+
+// measureTree returns the bytes of the readable files at and below path.
+func (d *dataDirectory) measureTree(path string) (byteCount uint64) {
+	if info, err := d.filesystem.Stat(path); err == nil && !info.IsDir() {
+		return uint64(info.Size())
+	}
+	names, _ := d.filesystem.List(path)
+	for _, name := range names {
+		byteCount += d.measureTree(filepath.Join(path, name))
+	}
+	return byteCount
 }
 
 // listDiscardedStates returns the path of each former state directory, or fs.ErrNotExist if nothing is discarded.

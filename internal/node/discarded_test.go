@@ -26,7 +26,7 @@ func TestFailedDeletionOfDiscardedDataIsRetried(t *testing.T) {
 	m := &member{id: c.findNodeID(c.nodes[0]), process: &process{pool: c.pool, watcher: c.watcher, directory: directory}}
 	m.Logger = slog.New(slog.DiscardHandler)
 
-	m.deleteDiscardedOnceUnneeded(c.newContext(), func(context.Context) {}, func(context.Context) {})
+	m.deleteDiscardedOnceUnneeded(c.newContext(), func() bool { return false }, func(context.Context) {}, func(context.Context) {})
 	require.NoDirExists(t, discardedPath)
 	require.Empty(t, pendingFailures)
 }

@@ -388,7 +388,9 @@ func (x *ReadStoredTextResponse) GetRecord() []byte {
 type TextKeyList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Keys of the store's text table.
-	Keys          [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The Content.text_digest of each key, which is empty for a superseded text. Release 0.4.0 sends none.
+	Digests       [][]byte `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +428,13 @@ func (*TextKeyList) Descriptor() ([]byte, []int) {
 func (x *TextKeyList) GetKeys() [][]byte {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *TextKeyList) GetDigests() [][]byte {
+	if x != nil {
+		return x.Digests
 	}
 	return nil
 }
@@ -753,9 +762,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x15ReadStoredTextRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"0\n" +
 	"\x16ReadStoredTextResponse\x12\x16\n" +
-	"\x06record\x18\x01 \x01(\fR\x06record\"!\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\";\n" +
 	"\vTextKeyList\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"6\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x18\n" +
+	"\adigests\x18\x02 \x03(\fR\adigests\"6\n" +
 	"\n" +
 	"StoredText\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +

@@ -27,6 +27,17 @@ func (l DiscardedLog) RedactEntries(redact func(data []byte) []byte) error {
 	})
 }
 
+// ReadEntries passes the data of each intact entry of a partition to visit, which must not retain it. Unlike the other methods, it
+// also accepts the directory of a running Host.
+func (l DiscardedLog) ReadEntries(visit func(data []byte) error) error {
+	return wal.ReadRecords(l.FS, l.Directory, func(_ wal.Location, payload []byte) error {
+		if entry, err := decodeEntryRecord(payload); err == nil && isPartitionRecord(decodeGroupID(payload), entry.GetType()) {
+			return visit(entry.Data)
+		}
+		return nil
+	})
+}
+
 // RemoveSnapshots deletes all snapshot files. Like a start, it first passes each accepted one to restore.
 func (l DiscardedLog) RemoveSnapshots(restore func(id GroupID, index uint64, stream io.Reader) error) error {
 	log, files := newReplayedLog(), &snapshotFiles{config: &Config{FS: l.FS, Directory: l.Directory}}

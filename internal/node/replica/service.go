@@ -41,7 +41,9 @@ const (
 type Config struct {
 	FS        vfs.FS
 	Directory string
-	NodeID    changelog.NodeID
+	// LogDirectory is that of the change log. RescueDirectory keeps texts that other nodes need, and outlives the node's identity.
+	LogDirectory, RescueDirectory string
+	NodeID                        changelog.NodeID
 	// Versions defaults to version.Current.
 	Versions *version.Support
 	// Pressure is run by the Service.

@@ -41,7 +41,7 @@ func (l *Log) openSegments(openSegment func(Sequence) (*segment, error)) error {
 		l.firstSequence = max(l.firstSequence, opened.firstSequence)
 	}
 	for _, sequence := range sequences {
-		if sequence < l.firstSequence {
+		if sequence < l.firstSequence && !l.isReadOnly {
 			if err := l.config.FS.Remove(l.getSegmentPath(sequence)); err != nil {
 				return err
 			}

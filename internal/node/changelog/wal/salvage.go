@@ -15,7 +15,16 @@ import (
 // Salvage visits every intact record of a log that may be corrupt, and returns the end of the last one, of whose Salt
 // only the low 32 bits are reliable. It calls onSkip for a single damaged record, and onGap where more than one may be missing.
 func Salvage(filesystem vfs.FS, directory string, visit Visitor, onSkip, onGap func()) (end Position, err error) {
-	l := &Log{config: Config{FS: filesystem, Directory: directory}, firstSequence: 1}
+	return (&Log{config: Config{FS: filesystem, Directory: directory}, firstSequence: 1}).salvageRecords(visit, onSkip, onGap)
+}
+
+// ReadRecords visits every intact record of a log that may be corrupt or running, and changes no file.
+func ReadRecords(filesystem vfs.FS, directory string, visit Visitor) error {
+	_, err := (&Log{config: Config{FS: filesystem, Directory: directory}, firstSequence: 1, isReadOnly: true}).salvageRecords(visit, func() {}, func() {})
+	return err
+}
+
+func (l *Log) salvageRecords(visit Visitor, onSkip, onGap func()) (end Position, err error) {
 	defer func() { err = errors.Join(err, l.closeFiles()) }()
 	if err := l.openSegments(l.openDamagedSegment); err != nil {
 		return end, err

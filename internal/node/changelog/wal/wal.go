@@ -45,6 +45,8 @@ type appendRequest struct {
 
 // Log is a sequence of records. Its methods are safe for concurrent use.
 type Log struct {
+	// isReadOnly keeps the files of released segments, which a running Log of the same directory may be about to remove.
+	isReadOnly bool
 	config     Config
 	writer     segmentWriter // Owned by the goroutine that runs writeBatches.
 	goroutines sync.WaitGroup

@@ -147,6 +147,12 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), s.Close())
 	}
 	s.logBackgroundError(ctx, s.removeUnflushedTexts(ctx))
+	s.loadUnreadableTexts()
+	s.background.Go(func() {
+		// A full disk delays the write. It is no error, since the set stays in memory.
+		repeatUntilCanceled(ctx, collectorInterval, func(time.Time) { _ = s.saveUnreadableTexts() })
+		_ = s.saveUnreadableTexts()
+	})
 	s.tableBytes.Store(db.MeasureTables())
 	s.background.Go(func() {
 		repeatUntilCanceled(ctx, collectorInterval, func(time.Time) { s.tableBytes.Store(db.MeasureTables()) })

@@ -268,7 +268,7 @@ func TestOfferedTextRepairsOnlyAStoredUnreadableText(t *testing.T) {
 			listKeys := func(keys keyspace.Range) [][]byte {
 				listed, err := writer.ListUnreadableTexts(keys)
 				require.NoError(t, err)
-				return listed
+				return listed.Keys
 			}
 			keys := listKeys(keyspace.FullRange)
 			require.Len(t, keys, 1, name)
@@ -337,4 +337,21 @@ func TestTextSourceReadsWithoutWriting(t *testing.T) {
 	overwriteTextFiles(t, filesystem, 100, []byte("damage"))
 	writer.SetFetchText(func(_ store.TextKey, key []byte) ([]byte, error) { return source.ReadLocalRecord(key) })
 	require.NoError(t, errors.Join(readAllTexts(writer), source.Close()))
+}
+
+func TestUnreadableTextIsListedAfterARestart(t *testing.T) {
+	filesystem, put := vfs.NewCrashableMem(), newLongPut(1, 1)
+	writer := storetest.OpenWriter(t, filesystem)
+	writer.SetFetchText(failFetch)
+	writer.ApplyOperation(put)
+	require.NoError(t, writer.Sync())
+	overwriteTextFiles(t, filesystem, 100, []byte("damage"))
+	require.ErrorIs(t, readAllTexts(writer), store.ErrTextUnreadable)
+	require.Eventually(t, func() bool {
+		reopened, err := store.Open(store.Config{FS: filesystem.CrashClone(vfs.CrashCloneCfg{}), Directory: "store", Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		listed, err := reopened.ListUnreadableTexts(keyspace.FullRange)
+		require.NoError(t, errors.Join(err, reopened.Close()))
+		return len(listed.Digests) == 1 && bytes.Equal(listed.Digests[0], put.Content.TextDigest)
+	}, time.Minute, 200*time.Millisecond)
 }
