@@ -25,4 +25,7 @@ type bucket interface {
 	listObjects(ctx context.Context, directory string) iter.Seq2[string, error]
 	// deleteObjects ignores absent objects.
 	deleteObjects(ctx context.Context, names []string) error
+	// deleteOldVersions deletes the replaced and deleted contents that the storage keeps of the selected objects in directory. It fails if one
+	// may remain. recentName is an object that was written recently.
+	deleteOldVersions(ctx context.Context, directory, recentName string, isSelected func(name string) bool) error
 }

@@ -228,3 +228,8 @@ func (b fileBucket) deleteObjects(ctx context.Context, names []string) error {
 		return nil
 	})
 }
+
+// deleteOldVersions has nothing to delete. A file system's snapshots are beyond its reach.
+func (fileBucket) deleteOldVersions(context.Context, string, string, func(string) bool) error {
+	return nil
+}

@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"crypto/rand"
 	"encoding/xml"
 	"fmt"
 	"io"
@@ -29,6 +30,10 @@ type s3Server struct {
 	mutex      sync.Mutex
 	objects    map[string]string
 	isUnsorted bool
+	// oldVersions has the replaced and deleted contents by key and version ID. It is nil unless the bucket is versioned.
+	oldVersions map[[2]string]string
+	// deniedAction is "versions" or "delete".
+	deniedAction string
 	// fault answers the next faultCount requests.
 	fault      responseFault
 	faultCount int
@@ -65,6 +70,9 @@ func (s *s3Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		if response.Header().Set("ETag", formatEntityTag(content)); request.Method == http.MethodPut {
 			response.Header().Set("ETag", formatEntityTag(string(body)))
 		}
+		if s.oldVersions != nil {
+			response.Header().Set("X-Amz-Version-Id", "current")
+		}
 		response.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
 		response.Header().Set("Content-Length", strconv.Itoa(len(content)))
 		response.Code = status
@@ -88,17 +96,30 @@ func (s *s3Server) runRequest(request *http.Request, body []byte) (status int, c
 	defer s.mutex.Unlock()
 	key, query, expectedTag := strings.TrimPrefix(request.URL.Path, "/backups/"), request.URL.Query(), request.Header.Get("If-Match")
 	switch existing, exists := s.objects[key]; {
+	case query.Has("versions") && s.deniedAction == "versions":
+		return http.StatusForbidden, "<Error><Code>AccessDenied</Code></Error>"
+	case query.Has("versions"):
+		return http.StatusOK, s.formatVersions(query.Get("prefix"))
 	case query.Has("list-type"):
 		offset, _ := strconv.Atoi(query.Get("continuation-token")) // It is 0 without a token.
 		return http.StatusOK, s.formatListing(query.Get("prefix"), query.Get("start-after"), offset)
 	case query.Has("delete"):
 		var deletion struct {
-			Keys []string `xml:"Object>Key"`
+			Objects []struct {
+				Key       string
+				VersionID string `xml:"VersionId"`
+			} `xml:"Object"`
 		}
 		if xml.Unmarshal(body, &deletion) != nil {
 			return http.StatusBadRequest, ""
 		}
-		maps.DeleteFunc(s.objects, func(key, _ string) bool { return slices.Contains(deletion.Keys, key) })
+		for _, object := range deletion.Objects {
+			if object.VersionID == "" {
+				s.retireObject(object.Key)
+			} else if s.deniedAction != "delete" {
+				delete(s.oldVersions, [2]string{object.Key, object.VersionID})
+			}
+		}
 		return http.StatusOK, "<DeleteResult></DeleteResult>"
 	case !exists && (request.Method == http.MethodGet || expectedTag != ""):
 		return http.StatusNotFound, "<Error><Code>NoSuchKey</Code></Error>"
@@ -107,8 +128,34 @@ func (s *s3Server) runRequest(request *http.Request, body []byte) (status int, c
 	case exists && (request.Header.Get("If-None-Match") != "" || expectedTag != "" && expectedTag != formatEntityTag(existing)):
 		return http.StatusPreconditionFailed, "<Error><Code>PreconditionFailed</Code></Error>"
 	}
+	s.retireObject(key)
 	s.objects[key] = string(body)
 	return http.StatusOK, ""
+}
+
+func (s *s3Server) retireObject(key string) {
+	if content, exists := s.objects[key]; exists && s.oldVersions != nil {
+		s.oldVersions[[2]string{key, rand.Text()}] = content
+	}
+	delete(s.objects, key)
+}
+
+func (s *s3Server) formatVersions(prefix string) string {
+	listing := "<ListVersionsResult>"
+	addEntry := func(element, key, id string) {
+		if strings.HasPrefix(key, prefix) {
+			listing += fmt.Sprintf("<%s><Key>%s</Key><VersionId>%s</VersionId><IsLatest>%t</IsLatest></%[1]s>", element, key, id, id == "current")
+		}
+	}
+	for key := range s.objects {
+		addEntry("Version", key, "current")
+	}
+	for version := range s.oldVersions {
+		if addEntry("Version", version[0], version[1]); s.objects[version[0]] == "" {
+			addEntry("DeleteMarker", version[0], "current")
+		}
+	}
+	return listing + "</ListVersionsResult>"
 }
 
 func (s *s3Server) formatListing(prefix, startAfter string, offset int) string {

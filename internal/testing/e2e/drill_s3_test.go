@@ -301,3 +301,33 @@ func TestDrillS3BaseBesideIncrementsErasureAndRestore(t *testing.T) {
 	s.blockRequests("", 0)
 	require.Contains(t, standby.runClientCommand(0, "", "restore", "activate"), "backup 1 of")
 }
+
+func TestDrillS3ErasureDeletesOldVersions(t *testing.T) {
+	s := startS3Server(t)
+	require.NoError(t, s.client.EnableVersioning(t.Context(), s3Bucket))
+	source := s.startCluster(localcluster.Config{PartitionCount: 1})
+	shop, erased := source.newOrganization("shop"), source.newOrganization("erased")
+	shop.loadDocuments(10)
+	erased.loadDocuments(10)
+	source.runBackupCommand(0, "create", s3URL)
+	source.runBackupCommand(0, "create", s3URL, "--full")
+	source.runBackupCommand(0, "prune", s3URL, "--keep", "0")
+	listVersionIDs := func() (ids []string) {
+		for object := range s.client.ListObjectsIter(t.Context(), s3Bucket, minio.ListObjectsOptions{Prefix: "search/chunks/", Recursive: true, WithVersions: true}) {
+			if require.NoError(t, object.Err); !object.IsDeleteMarker {
+				ids = append(ids, object.VersionID)
+			}
+		}
+		return ids
+	}
+	// Each chunk has lines of both organizations.
+	earlierIDs := listVersionIDs()
+	require.Greater(t, len(earlierIDs), 2)
+	erased.eraseOrg()
+	source.runBackupCommand(0, "create", s3URL)
+	require.Empty(t, slices.DeleteFunc(listVersionIDs(), func(id string) bool { return !slices.Contains(earlierIDs, id) }))
+	source.runBackupCommand(0, "verify", s3URL)
+	target := s.startCluster(localcluster.Config{PartitionCount: 1})
+	target.runClientCommand(0, "", "restore", s3URL, "--activate")
+	requireEqualRegisters(source, target)
+}
