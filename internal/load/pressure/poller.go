@@ -3,6 +3,7 @@ package pressure
 import (
 	"io"
 	"os"
+	"runtime"
 	"sync"
 	"syscall"
 )
@@ -23,7 +24,7 @@ type yieldingWriter struct {
 func (w *yieldingWriter) Write(data []byte) (int, error) {
 	if w.byteCount >= bytesPerPoll {
 		w.byteCount = 0
-		if err := pollPipe.waitForPoll(); err != nil {
+		if err := yieldToPoller(); err != nil {
 			return 0, err
 		}
 	}
@@ -32,7 +33,17 @@ func (w *yieldingWriter) Write(data []byte) (int, error) {
 }
 
 // WaitForPoll returns once the Go scheduler has polled the network, so after a processor has run out of other work, or after 10 ms.
-func WaitForPoll() { _ = pollPipe.waitForPoll() } // Without a pipe, it returns at once.
+func WaitForPoll() { _ = yieldToPoller() } // Without a pipe, it returns at once.
+
+// yieldToPoller lets the runtime poll the network. With an idle processor it only wakes that one. A wait for its poll would take
+// as long as the wake-up of a core, which is milliseconds on a busy host.
+func yieldToPoller() error {
+	if countActiveGoroutines() < runtime.GOMAXPROCS(0) {
+		runtime.Gosched()
+		return nil
+	}
+	return pollPipe.waitForPoll()
+}
 
 var pollPipe selfPipe
 

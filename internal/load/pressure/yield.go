@@ -92,7 +92,7 @@ func (y *Yielder) waitForPollIfDue() {
 		return
 	}
 	if !y.pollTime.IsZero() {
-		_ = pollPipe.waitForPoll() // Without a pipe, the loop only sleeps.
+		_ = yieldToPoller() // Without a pipe, the loop only sleeps.
 	}
 	y.pollTime = time.Now().Add(min(max(pollInterval, time.Since(start)/pollWaitDivisor), sliceDuration))
 }
@@ -112,10 +112,12 @@ func computeSleep(start, end threadSample) time.Duration {
 
 // hasWaitingGoroutines covers the requests that wait for a processor of the Go scheduler. The kernel does not see
 // them: on a machine of its own, a node's threads never outnumber the cores.
-func hasWaitingGoroutines() bool {
+func hasWaitingGoroutines() bool { return countActiveGoroutines() > runtime.GOMAXPROCS(0) }
+
+func countActiveGoroutines() int {
 	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(samples)
-	return int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) > runtime.GOMAXPROCS(0)
+	return int(samples[0].Value.Uint64() + samples[1].Value.Uint64())
 }
 
 // sampleThread returns a delay of 0 where the kernel does not report it.
