@@ -22,7 +22,10 @@ const (
 	maxSampledBytes         = 64 << 20
 	maxDiskOnlySampledBytes = 32 << 20
 	minSampleCount          = 8
-	maxSampleCount          = 512
+	// A creation waits for the slowest node's estimate. So that of disk space ends after firstSampledBytes, if the index fits firstSampleMargin times.
+	firstSampledBytes = 4 << 20
+	firstSampleMargin = 1.5
+	maxSampleCount    = 512
 	// defaultDiskSampleTimeout leaves time for the rest of a creation.
 	defaultDiskSampleTimeout = 3 * time.Second
 	// These are a node's CPU times beside its workers: to copy, verify and write the files, and to plan, attach and audit the documents.
@@ -59,15 +62,26 @@ func (x *Indexer) EstimateBuild(ctx context.Context, request *pb.EstimateBuildRe
 	if err != nil || len(indexes) == 0 {
 		return &pb.NodeEstimate{}, err
 	}
-	totalCost, sampledBytes := build.GetTotalCost(total), float64(maxDiskOnlySampledBytes)
-	var load coreLoad
-	if request.IsDiskOnly {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, x.diskSampleTimeout)
-		defer cancel()
-	} else {
-		load, sampledBytes = measureCoreLoad(ctx, loadMeasurementDuration), maxSampledBytes
+	if !request.IsDiskOnly {
+		return x.sampleBuild(ctx, indexes, total, replicaCount, maxSampledBytes, measureCoreLoad(ctx, loadMeasurementDuration))
 	}
+	ctx, cancel := context.WithTimeout(ctx, x.diskSampleTimeout)
+	defer cancel()
+	estimate, err := x.sampleBuild(ctx, indexes, total, replicaCount, firstSampledBytes, coreLoad{})
+	if err == nil && firstSampleMargin*float64(estimate.DiskBytes) > float64(x.Pressure.GetState().Space.GetBuildBytes()) {
+		estimate, err = x.sampleBuild(ctx, indexes, total, replicaCount, maxDiskOnlySampledBytes, coreLoad{})
+	}
+	if err != nil {
+		x.Logger.Warn("a sample failed or timed out, so the size of the index is assumed", "error", err)
+		return &pb.NodeEstimate{TextBytes: uint64(total.TextBytes), DiskBytes: sharing.AssumeIndexBytes(uint64(total.TextBytes))}, nil
+	}
+	return estimate, nil
+}
+
+// sampleBuild is EstimateBuild for indexes of size total, from about sampledBytes of their text.
+func (x *Indexer) sampleBuild(ctx context.Context, indexes []sampledIndex, total catalog.Size, replicaCount int, sampledBytes float64, load coreLoad,
+) (_ *pb.NodeEstimate, err error) {
+	totalCost := build.GetTotalCost(total)
 	workerCount := min(max(x.Pressure.GetWorkerLimit(), 1), getScanWorkerCount(totalCost/int64(replicaCount), builder.GetCoreShare()))
 	var diskBytes, secondsPerWorker float64
 	for _, index := range indexes {
@@ -76,10 +90,7 @@ func (x *Indexer) EstimateBuild(ctx context.Context, request *pb.EstimateBuildRe
 		queueErr := x.scheduler.runJob(ctx, job{class: overdueClass, run: func() {
 			samples, err = x.buildSamples(ctx, index, min(cost, sampledBytes*cost/float64(totalCost)), sampledBytes/minSampleCount)
 		}})
-		if err = cmp.Or(queueErr, err); err != nil && request.IsDiskOnly {
-			x.Logger.Warn("a sample failed or timed out, so the size of the index is assumed", "error", err)
-			return &pb.NodeEstimate{TextBytes: uint64(total.TextBytes), DiskBytes: sharing.AssumeIndexBytes(uint64(total.TextBytes))}, nil
-		} else if err != nil {
+		if err = cmp.Or(queueErr, err); err != nil {
 			return nil, err
 		}
 		for _, built := range samples {
