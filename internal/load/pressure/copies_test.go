@@ -33,11 +33,12 @@ func simulateCopies(getWait func(elapsed time.Duration, mebibytesPerSecond float
 }
 
 func TestCopiesTolerateOnlyTheDelayThatTheyDoNotCause(t *testing.T) {
-	for name, test := range map[string]struct{ workerDelay, stallDelay time.Duration }{
+	for name, test := range map[string]struct{ workerDelay, stallDelay, episodeDelay time.Duration }{
 		"quiet":                   {},
 		"workers":                 {workerDelay: 15 * time.Millisecond},
 		"stolen time":             {stallDelay: 40 * time.Millisecond},
-		"workers and stolen time": {15 * time.Millisecond, 40 * time.Millisecond},
+		"workers and stolen time": {workerDelay: 15 * time.Millisecond, stallDelay: 40 * time.Millisecond},
+		"episodes of stolen time": {workerDelay: 10 * time.Millisecond, episodeDelay: 30 * time.Millisecond},
 	} {
 		const idleWait, linkMebibytesPerSecond = 4 * time.Millisecond, 200
 		random := rand.New(rand.NewPCG(1, 2))
@@ -47,9 +48,13 @@ func TestCopiesTolerateOnlyTheDelayThatTheyDoNotCause(t *testing.T) {
 			if elapsed >= 0 {
 				wait += test.workerDelay
 			}
+			// An episode takes 3 s of every 6.
+			if (elapsed+time.Minute)%(6*time.Second) < 3*time.Second {
+				wait += time.Duration(random.ExpFloat64() * float64(test.episodeDelay))
+			}
 			return wait + time.Duration(float64(random.IntN(5)/4)*random.Float64()*float64(test.stallDelay))
 		})
-		otherWait := idleWait + time.Millisecond + test.workerDelay + test.stallDelay/10
+		otherWait := idleWait + time.Millisecond + test.workerDelay + test.stallDelay/10 + test.episodeDelay/2
 		t.Logf("%s: rate=%.0f MiB/s, wait=%s, otherWait=%s", name, rate, wait, otherWait)
 		require.Greater(t, rate, 0.6*linkMebibytesPerSecond, name)
 		require.Less(t, wait, otherWait*3/2+copyPacing.tolerance, name)

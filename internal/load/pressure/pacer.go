@@ -1,6 +1,9 @@
 package pressure
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// In one interval, a limit changes by pacerGain of itself for each tolerated delay by which the wait differs from the tolerated one.
@@ -11,8 +14,8 @@ const (
 	recoveryIntervalCount = 10
 	// A limit that has been under twice its minimum for settlingIntervalCount intervals is not the cause of the remaining wait.
 	settlingIntervalCount = 15
-	// baselineGain is the weight of one control interval in the baseline.
-	baselineGain = 0.25
+	// baselineGain is the weight of one control interval in the baseline, and slowBaselineGain that of any other interval.
+	baselineGain, slowBaselineGain = 0.25, 0.05
 )
 
 // pacerConfig describes one kind of work. Its limits are in the work's own unit.
@@ -32,8 +35,11 @@ type pacer struct {
 	limit float64
 	// baseline and meanWait are in seconds. meanWait and meanUsage are moving averages.
 	baseline, meanWait, meanUsage float64
+	// noise is how much the wait varies without the work, as from stolen CPU time. lastWait is the previous wait.
+	noise, lastWait float64
 	// growthCount is the number of intervals since the last large decrease, and lowCount that for which the limit has been low.
 	growthCount, lowCount int
+	controlCount          int
 }
 
 // pacerInterval is what a pacer's work has done in one interval.
@@ -53,7 +59,7 @@ func newPacer(config pacerConfig) pacer {
 
 // adjustLimit ends an interval, and reports whether its waits were longer than tolerated.
 func (p *pacer) adjustLimit(waits waitInterval, interval pacerInterval) (isDelayed bool) {
-	p.updateBaseline(waits, interval.isPaused)
+	p.updateBaseline(waits, interval)
 	if interval.isPaused {
 		return false
 	}
@@ -62,7 +68,9 @@ func (p *pacer) adjustLimit(waits waitInterval, interval pacerInterval) (isDelay
 		// An unused part is dropped, so new work starts slowly, and a decrease has an effect.
 		p.limit = min(p.limit, max(2*p.meanUsage, p.initialLimit))
 	}
-	headroom := min(1-(waits.mean.Seconds()-p.baseline)/(p.tolerance.Seconds()+p.baseline/4), 1)
+	// Decreases are steeper than increases, so noise would drive the limit down unless it lowered the gain.
+	toleratedDelay := p.tolerance.Seconds() + p.baseline/4
+	headroom := min((p.baseline+toleratedDelay-waits.mean.Seconds())/(toleratedDelay+2*p.noise), 1)
 	factor := max(1+pacerGain*headroom, minPacerFactor)
 	switch {
 	case interval.hasRemoteDelay:
@@ -76,21 +84,34 @@ func (p *pacer) adjustLimit(waits waitInterval, interval pacerInterval) (isDelay
 		p.growthCount = 0
 	}
 	p.limit = min(max(p.limit*factor, p.minLimit), p.maxLimit)
-	return headroom < 0
+	return waits.mean.Seconds() > p.baseline+toleratedDelay+p.noise
 }
 
-func (p *pacer) updateBaseline(waits waitInterval, isPaused bool) {
+func (p *pacer) updateBaseline(waits waitInterval, interval pacerInterval) {
 	if p.lowCount++; p.limit >= 2*p.minLimit {
 		p.lowCount = 0
 	}
 	if waits.waitCount == 0 {
 		return
 	}
-	p.meanWait = addToMean(p.meanWait, waits.mean.Seconds())
-	if isPaused || p.lowCount >= settlingIntervalCount {
-		p.baseline = min(p.baseline+baselineGain*(waits.mean.Seconds()-p.baseline), p.maxBaseline.Seconds())
-	} else if p.meanWait < p.baseline {
-		// The work cannot shorten waits. The average keeps the baseline from following the least sample of a noisy signal.
-		p.baseline += baselineGain * (p.meanWait - p.baseline)
+	wait, maxBaseline := waits.mean.Seconds(), p.maxBaseline.Seconds()
+	change := min(math.Abs(wait-p.lastWait), maxBaseline)
+	p.meanWait, p.lastWait = addToMean(p.meanWait, wait), wait
+	if interval.isPaused || p.lowCount >= settlingIntervalCount {
+		// The first control intervals count equally.
+		p.controlCount++
+		gain := max(baselineGain, 1/float64(p.controlCount))
+		if interval.isPaused && p.controlCount > 1 {
+			// The previous wait includes the work's effect.
+			change = min(math.Abs(wait-p.baseline), maxBaseline)
+		}
+		p.noise += baselineGain * (change - p.noise)
+		p.baseline = min(p.baseline+gain*(wait-p.baseline), maxBaseline)
+		return
 	}
+	if interval.usage == 0 && !interval.isLimited {
+		p.noise += slowBaselineGain * (change - p.noise)
+	}
+	// The work cannot shorten waits. The average keeps the baseline from following the least sample of a noisy signal.
+	p.baseline += slowBaselineGain * min(p.meanWait-p.baseline, 0)
 }

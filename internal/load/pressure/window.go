@@ -46,7 +46,7 @@ func (b *windowBudget) adjustWindow(waits waitInterval, isLogStalled bool) float
 		interval.usage = b.pacer.limit
 	}
 	if b.hasWaitingEdits.Swap(false) {
-		b.pacer.baseline, b.pacer.lowCount = 0, 0
+		b.pacer.baseline, b.pacer.noise, b.pacer.lowCount = 0, 0, 0
 	}
 	b.pacer.adjustLimit(waits, interval)
 	return b.pacer.limit
