@@ -89,6 +89,7 @@ are those of the commit and machine that an entry describes.
 | [Goodput](overload-goodput.md) | What keeps goodput up under overload, and searches fast beside an import? |
 | [Edit costs](edit-costs.md) | What do an edit and a hit cost in a replica, and why is there no mutable tail? |
 | [Bulk window](bulk-window.md) | Why did a bulk load leave the cores idle? |
+| [Load rounds](load-rounds.md) | How does a bulk load build its final segments once? |
 | [Refused lines](refused-lines.md) | What may follow a line that was refused? |
 | [Deferred edits](deferred-edits.md) | How do puts and memberships alternate across partitions without a round trip each? |
 | [CPU time of serving](serving-cpu.md) | Where do the live load's cores go, and why would one message loop not reach 3 cores? |

@@ -122,8 +122,11 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 	if result.changedTexts, err = updateCatalog(next.catalog, batch); err != nil {
 		return nil, err
 	}
+	loadBytes := sumLoadBytes(result.changedTexts, record.Operations)
 	for _, g := range next.indexes {
-		if len(record.Operations) == 1 && len(result.changedTexts) == 1 {
+		if loadBytes != nil {
+			g.NotifyLoad(result.changedTexts, loadBytes, next.clock)
+		} else if len(record.Operations) == 1 && len(result.changedTexts) == 1 {
 			g.NotifyEdit(result.changedTexts[0], next.clock, int(record.Operations[0].Content.GetTextBytes()))
 		} else {
 			g.NotifyChanges(result.changedTexts, next.clock)

@@ -20,7 +20,10 @@ const (
 	afterDropPhase   = "after_drop"
 	// minLoadParallelism bulk requests are in flight, or one for each core if that is more.
 	minLoadParallelism = 8
-	pollInterval       = 100 * time.Millisecond
+	// A node delays the last rounds of a load of minBatchedLoadBytes for up to loadBatchDelay, and reports no lag until then.
+	minBatchedLoadBytes = 8 << 20
+	loadBatchDelay      = 1100 * time.Millisecond
+	pollInterval        = 100 * time.Millisecond
 )
 
 var phaseDescriptions = map[workload.Phase]string{
@@ -52,6 +55,9 @@ func (e *environment) loadCorpus(ctx context.Context) (workload.LoadProgress, er
 	e.progress.printStep("Loaded %.0f MB in %.1f s", float64(loaded.TextBytes)/bytesPerMegabyte, loaded.Elapsed.Seconds())
 	if loaded.DocumentsDone < loaded.DocumentsTotal {
 		e.progress.printStep("The load has timed out after %d of %d documents", loaded.DocumentsDone, loaded.DocumentsTotal)
+	}
+	if loaded.TextBytes >= minBatchedLoadBytes {
+		ctxtime.TrySleep(ctx, loadBatchDelay)
 	}
 	if e.config.indexTimeout == 0 {
 		return loaded, e.waitUntilIndexed(ctx, initialGeneration)

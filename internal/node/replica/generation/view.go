@@ -36,21 +36,25 @@ func (v View) Release() {
 
 var emptyIndex = search.NewIndex().GetView()
 
-// PinView returns a view whose catalog is the current one or a later one. It waits up to maxWait
-// for the index to hold exactly that catalog's documents, and otherwise returns a stale view.
+// PinView returns a view whose catalog is the current one or a later one. It waits up to maxWait for the index to hold
+// exactly that catalog's documents, and otherwise returns a stale view. It is for background work, and does not hasten a bulk load's rounds.
 func (ix *Index) PinView(ctx context.Context, orgName string, maxWait time.Duration) (View, error) {
-	return ix.PinViewFrom(ctx, orgName, 0, 0, maxWait)
+	return ix.pinView(ctx, orgName, 0, 0, maxWait, false)
 }
 
 // viewMark says that this replica's catalog views from revision on reflect the log up to position. A revision is
 // never compared with a position, or with a revision of another catalog.
 type viewMark struct{ position, revision keyspace.Timestamp }
 
-// PinViewFrom is PinView for a caller that has seen the log applied up to appliedPosition, and that accepts any view
+// PinViewFrom is PinView for a search that has seen the log applied up to appliedPosition, and that accepts any view
 // from minPosition on, unless that is 0. It need not wait for the indexing of later changes.
 func (ix *Index) PinViewFrom(ctx context.Context, orgName string, minPosition, appliedPosition keyspace.Timestamp,
 	maxWait time.Duration,
 ) (View, error) {
+	return ix.pinView(ctx, orgName, minPosition, appliedPosition, maxWait, true)
+}
+
+func (ix *Index) pinView(ctx context.Context, orgName string, minPosition, appliedPosition keyspace.Timestamp, maxWait time.Duration, isSearch bool) (View, error) {
 	org := ix.catalog.GetOrg(orgName)
 	if org == nil {
 		return View{Catalog: catalog.GetEmptyView(), Index: emptyIndex}, nil
@@ -59,12 +63,15 @@ func (ix *Index) PinViewFrom(ctx context.Context, orgName string, minPosition, a
 		return View{}, ErrCatchingUp
 	}
 	o, files := ix.getOrgIndex(org), ix.files.pinFiles()
+	if isSearch {
+		o.recordSearch()
+	}
 	if mark := o.lastMark.Load(); minPosition != 0 && mark != nil && mark.position >= minPosition {
 		if published := o.published.Load(); published.exactView != nil && published.exactView.Revision >= mark.revision {
 			return View{Catalog: published.exactView, Index: published.index, files: files}, nil
 		}
 	}
-	view, err := o.waitForView(ctx, maxWait)
+	view, err := o.waitForView(ctx, maxWait, isSearch)
 	if !o.isInScope() {
 		// The caller's generation has been dropped, and view may lack its segments.
 		err = ErrCatchingUp
@@ -78,7 +85,7 @@ func (ix *Index) PinViewFrom(ctx context.Context, orgName string, minPosition, a
 	return view, nil
 }
 
-func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration) (View, error) {
+func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration, isSearch bool) (View, error) {
 	current := o.org.GetView()
 	o.startMergesForQueries()
 	var timeout <-chan time.Time
@@ -94,8 +101,10 @@ func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration) (View
 		case isExpired:
 			return o.pinStaleView(o.refreshHotDocuments(ctx, current))
 		case timeout == nil:
-			timeout = time.After(maxWait)
-			o.runRoundForQuery()
+			extension, hasLoad := o.requestLoadRound(isSearch)
+			if timeout = time.After(maxWait + extension); !hasLoad {
+				o.runRoundForQuery()
+			}
 		}
 		select {
 		case <-published.replaced:
@@ -144,7 +153,9 @@ func (ix *Index) PinIndex(org *catalog.Org) View {
 // the organization is still being scanned, or when ctx ends.
 func (ix *Index) WaitForWatermark(ctx context.Context, org *catalog.Org, timestamp keyspace.Timestamp) {
 	o := ix.getOrgIndex(org)
-	o.scheduleRound()
+	o.scheduleMutex.Lock()
+	o.requestRoundLocked(timestamp)
+	o.scheduleMutex.Unlock()
 	for published := o.published.Load(); published.isComplete && !o.subscription.GetBacklog().IsAfter(timestamp); {
 		select {
 		case <-published.replaced:

@@ -1,0 +1,173 @@
+package generation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+const loadRecordBytes = loadRoundBytes / 4
+
+// applyLoadRecord reports operations as a bulk record of textBytes, whatever their size.
+func (f *fixture) applyLoadRecord(operations []*pb.Operation, textBytes int) keyspace.Timestamp {
+	for _, operation := range operations {
+		_, updates := f.writer.ApplyOperation(operation)
+		for _, update := range updates {
+			f.catalog.ApplyUpdate(update)
+		}
+	}
+	clock := keyspace.Timestamp(f.writer.State.Clock)
+	f.index.NotifyLoad([]*catalog.Org{f.catalog.GetOrg(org)}, []int{textBytes}, clock)
+	return clock
+}
+
+func newPuts(prefix string, count int, body string) (operations []*pb.Operation) {
+	for i := range count {
+		operations = append(operations, storetest.NewPut(org, fmt.Sprint(prefix, "-", i), 1, body, nil))
+	}
+	return operations
+}
+
+// startLoad makes the next bulk record the first that is deferred.
+func (f *fixture) startLoad() *orgIndex {
+	f.stopMaintenance()
+	f.indexer.allowsLoadRounds = true
+	f.applyLoadRecord(newPuts("first", alwaysBulkDocuments, "text"), minLoadBytes-1)
+	f.waitUntil("the first record is indexed", func() bool { return len(f.index.getBusyOrgIndexes()) == 0 })
+	return f.index.getOrgIndex(f.catalog.GetOrg(org))
+}
+
+func newLoadFixture(t *testing.T) (*fixture, *orgIndex) {
+	f := newFixture(t)
+	f.buildSmallGeneration()
+	return f, f.startLoad()
+}
+
+func (o *orgIndex) countSegments() int {
+	return len(slices.Collect(o.published.Load().index.GetSegments()))
+}
+
+func (f *fixture) requireDeferred(timestamp keyspace.Timestamp) {
+	f.Helper()
+	o := f.index.getOrgIndex(f.catalog.GetOrg(org))
+	f.index.WaitForWrite(f.Context(), o.org, timestamp)
+	require.False(f, o.subscription.GetBacklog().IsAfter(timestamp), "the record is indexed")
+	require.True(f, o.getScheduledBacklog().IsEmpty(), "a batch must not count as lag")
+}
+
+func TestLoadIsIndexedOnceItsBatchIsFullAndFollowersCopyIt(t *testing.T) {
+	set, leader, follower := newServingReplicas(t)
+	// The text exceeds an ordinary task.
+	body := strings.Repeat("some text ", maxTaskBytes/10/alwaysBulkDocuments/2)
+	for _, f := range []*fixture{leader, follower} {
+		f.startLoad()
+	}
+	for _, f := range []*fixture{leader, follower} {
+		o := f.index.getOrgIndex(f.catalog.GetOrg(org))
+		for record := range 3 {
+			f.requireDeferred(f.applyLoadRecord(newPuts(fmt.Sprint(record), alwaysBulkDocuments, body), loadRecordBytes))
+		}
+		last := f.applyLoadRecord(newPuts("last", alwaysBulkDocuments, body), loadRecordBytes)
+		f.index.WaitForWrite(t.Context(), o.org, last)
+		require.True(t, o.subscription.GetBacklog().IsEmpty(), "the writer that fills a batch waits for it")
+		require.Equal(t, 2, o.countSegments())
+		f.requireIndexEqualsStore()
+	}
+	require.EqualValues(t, 2, set.copiedFileCount.Load())
+}
+
+func TestLoadBatchEndsForWhoeverNeedsIt(t *testing.T) {
+	for name, endBatch := range map[string]func(*fixture, *orgIndex, keyspace.Timestamp){
+		"the gate": func(f *fixture, _ *orgIndex, _ keyspace.Timestamp) { f.index.GetBacklog(f.index.GetSettings().Scope) },
+		"a follower": func(f *fixture, o *orgIndex, timestamp keyspace.Timestamp) {
+			f.index.WaitForWatermark(f.Context(), o.org, timestamp)
+		},
+		"a record without text": func(f *fixture, _ *orgIndex, _ keyspace.Timestamp) {
+			f.applyLoadRecord([]*pb.Operation{storetest.NewDelete(org, "first-0", 2)}, 0)
+		},
+		"a pause of the load": func(f *fixture, _ *orgIndex, timestamp keyspace.Timestamp) {
+			f.indexer.maintainIndexes()
+			f.requireDeferred(timestamp)
+			f.indexer.maintainIndexes()
+		},
+		"its age": func(f *fixture, o *orgIndex, _ keyspace.Timestamp) {
+			o.batch.startTime = time.Now().Add(-maxBatchAge)
+			f.indexer.maintainIndexes()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, o := newLoadFixture(t)
+			timestamp := f.applyLoadRecord(newPuts("deferred", alwaysBulkDocuments, "text"), loadRecordBytes)
+			view, err := f.index.PinView(t.Context(), org, 0)
+			view.Release()
+			require.NoError(t, err)
+			f.requireDeferred(timestamp)
+			endBatch(f, o, timestamp)
+			f.waitUntil("the batch is indexed", func() bool { return len(f.index.getBusyOrgIndexes()) == 0 })
+			f.requireIndexEqualsStore()
+		})
+	}
+}
+
+func TestSearchWaitsForALoadBatchAndPreventsTheNext(t *testing.T) {
+	f, o := newLoadFixture(t)
+	timestamp := f.applyLoadRecord(newPuts("deferred", alwaysBulkDocuments, "text"), loadRecordBytes)
+	o.load.waitEnd = time.Now().Add(testTimeout) // The test must not depend on the machine's speed.
+	view, err := f.index.PinViewFrom(t.Context(), org, 0, timestamp, 0)
+	view.Release()
+	require.NoError(t, err)
+	require.False(t, view.IsStale)
+	for record := range 3 {
+		timestamp = f.applyLoadRecord(newPuts(fmt.Sprint(record), alwaysBulkDocuments, "text"), loadRecordBytes)
+		f.index.WaitForWrite(t.Context(), o.org, timestamp)
+		require.True(t, o.subscription.GetBacklog().IsEmpty())
+	}
+}
+
+func TestSearchesWaitOnlyOnceForALoadRoundThatCannotRun(t *testing.T) {
+	f, o := newLoadFixture(t)
+	f.applyLoadRecord(newPuts("deferred", alwaysBulkDocuments, "text"), loadRecordBytes)
+	f.waitUntil("no round runs", func() bool { return f.indexer.scheduler.hasCapacity(roundClass) })
+	f.occupyClasses(roundClass)
+	_, hasLoad := o.requestLoadRound(true)
+	require.True(t, hasLoad)
+	require.WithinDuration(t, time.Now(), o.load.waitEnd, testTimeout)
+	o.load.waitEnd = time.Now()
+	extension, hasLoad := o.requestLoadRound(true)
+	require.True(t, hasLoad)
+	require.Zero(t, extension)
+}
+
+func TestNoChangeStaysUnindexedWhateverFollowsADeferredRecord(t *testing.T) {
+	f, o := newLoadFixture(t)
+	random := rand.New(rand.NewPCG(1, 0))
+	for version := range int64(60) {
+		timestamp := f.applyLoadRecord(drawRecord(random, version+1), 1+random.IntN(2*loadRecordBytes))
+		switch random.IntN(4) {
+		case 0:
+			f.applyRecord(newPuts(fmt.Sprint("other", version), 2, "text"))
+			f.waitUntil("a due record is indexed", func() bool { return o.subscription.GetBacklog().IsEmpty() })
+		case 1:
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			f.index.WaitForWatermark(ctx, o.org, timestamp)
+			cancel()
+			require.True(t, o.subscription.GetBacklog().IsAfter(timestamp))
+		}
+	}
+	f.waitUntil("the maintenance has ended the last batch", func() bool {
+		f.indexer.maintainIndexes()
+		return len(f.index.getBusyOrgIndexes()) == 0
+	})
+	f.requireIndexEqualsStore()
+}
