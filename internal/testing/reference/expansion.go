@@ -144,9 +144,12 @@ const maxRespelledWords = 4
 // addSynonyms expands the spans that start words. A set that has none as typed is expanded at its first span of other spellings.
 func addSynonyms(sets [][]entry, words []*word) {
 	for _, set := range sets {
-		typedSpan, spans, isMatch := "", []string{""}, false
-		for i, w := range words {
-			typedSpan += joinTerms(w.Alternatives[0])
+		typedSpan, spans, isMatch, maxSpanBytes := "", []string{""}, false, 0
+		for _, spelling := range slices.Concat(set...) {
+			maxSpanBytes = max(maxSpanBytes, len(joinTerms(spelling)))
+		}
+		for i := 0; i < len(words) && len(typedSpan) <= maxSpanBytes; i++ {
+			typedSpan += joinTerms(words[i].Alternatives[0])
 			isMatch = addEntries(set, typedSpan, words[:i+1]) || isMatch
 		}
 		for i := 0; i < min(len(words), maxRespelledWords) && !isMatch; i++ {
