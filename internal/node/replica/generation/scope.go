@@ -1,6 +1,9 @@
 package generation
 
-import "github.com/genswitch/genswitch/internal/node/replica/catalog"
+import (
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+)
 
 // An organization that has left Settings.Scope keeps an orgIndex without documents, which ignores changes. The others outside it have
 // none, because each override can have an index of its own.
@@ -59,4 +62,28 @@ func (ix *Index) getSizeInScope() (size catalog.Size) {
 		}
 	}
 	return size
+}
+
+// remeasureDivisor is the inverse of the share by which the catalog's size changes before estimateSizeInScope measures again.
+const remeasureDivisor = 128
+
+// scopeMeasurement is a result of getSizeInScope, and what it depends on.
+type scopeMeasurement struct {
+	settings           *pb.Generation
+	total, sizeInScope catalog.Size
+}
+
+// estimateSizeInScope is getSizeInScope for a status, which each generation that uses the index asks for many times a second.
+// A measurement visits every organization.
+func (ix *Index) estimateSizeInScope() catalog.Size {
+	settings, total, last := ix.GetSettings(), ix.catalog.GetSize(), ix.measuredScope.Load()
+	if settings.Scope.ContainsAll() {
+		return total
+	}
+	isNear := func(a, b int64) bool { return max(a-b, b-a) <= a/remeasureDivisor }
+	if last == nil || last.settings != settings.Generation || !isNear(last.total.TextBytes, total.TextBytes) || !isNear(last.total.DocumentCount, total.DocumentCount) {
+		last = &scopeMeasurement{settings.Generation, total, ix.getSizeInScope()}
+		ix.measuredScope.Store(last)
+	}
+	return last.sizeInScope
 }

@@ -48,3 +48,21 @@ func TestRunningIndexHasNoLagForAScopeWithoutItsBacklog(t *testing.T) {
 	require.Zero(t, f.index.GetStatusForScope(layout.GetScope(0)).LagSeconds)
 	require.Positive(t, f.index.GetStatusForScope(layout.GetScope(1)).LagSeconds)
 }
+
+func TestStatusMeasuresItsScopeOnlyAfterTheCatalogHasGrown(t *testing.T) {
+	const orgCount = 2 * remeasureDivisor
+	f, settings := newFixture(t), newSettings(false)
+	settings.Ready = true
+	for i := range orgCount {
+		f.applyOperation(storetest.NewPut(fmt.Sprint("org", i), "first", 1, "text", nil))
+	}
+	settings.Scope = sharing.Layout{Uses: []*pb.IndexUse{{}, {Orgs: []string{org}}}}.GetScope(1)
+	var err error
+	f.index, err = f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), settings)
+	require.NoError(t, err)
+	f.waitUntilBuilt()
+	for i, expectedCount := range []uint64{1, 1, 1, 4} {
+		require.Equal(t, expectedCount, f.index.GetStatus().DocumentsTotal, "after %d puts", i)
+		f.applyOperation(storetest.NewPut(org, fmt.Sprint(i), 1, "text", nil))
+	}
+}
