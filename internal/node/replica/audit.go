@@ -3,11 +3,14 @@ package replica
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
 	"github.com/bits-and-blooms/bitset"
+	"github.com/zeebo/xxh3"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -197,29 +200,22 @@ func (a *audit) describeCatalogDamage(name string, view *catalog.View, actual, e
 // compareGeneration checks the documents that have not changed since the record, and returns the
 // ordinals to index again. It ends early with ctx.
 func (a *audit) compareGeneration(ctx context.Context, name string, index *search.View, org *catalog.Org, view *catalog.View) (mismatched []search.Ordinal) {
-	seen := bitset.New(uint(view.GetOrdinalCount()))
-	for indexed := range index.GetDocuments() {
-		if ctx.Err() != nil {
-			return mismatched
-		}
-		a.yielder.Yield()
-		timestamp := keyspace.Timestamp(indexed.TextTimestamp)
-		if timestamp > a.state.clock {
-			continue
-		}
-		expectedHash, expectedTimestamp := view.GetIdentity(catalog.Ordinal(indexed.Ordinal))
-		if timestamp != expectedTimestamp || indexed.KeyHash != expectedHash || !indexed.Segment.HasMatchingKeyHashes() || seen.Test(uint(indexed.Ordinal)) {
-			a.documents.addMismatch(func() string {
-				return fmt.Sprintf("%s holds a deleted, superseded or repeated text of %q in organization %q", name, indexed.ReadID(), org.Name)
-			})
-			mismatched = append(mismatched, indexed.Ordinal)
-		}
+	// A segment's documents are in no order of the catalog, so a lookup of each would miss the CPU's cache. Sums need none.
+	seen, sum, hasMismatch := bitset.New(uint(view.GetOrdinalCount())), uint64(0), false
+	for indexed := range a.listUnchangedDocuments(ctx, index) {
+		hasMismatch = hasMismatch || seen.Test(uint(indexed.Ordinal)) || !indexed.Segment.HasMatchingKeyHashes()
+		sum += hashIdentity(catalog.Ordinal(indexed.Ordinal), indexed.KeyHash, keyspace.Timestamp(indexed.TextTimestamp))
 		seen.Set(uint(indexed.Ordinal))
+	}
+	if ctx.Err() != nil {
+		return nil
 	}
 	// The current view is taken after the index, so whatever has left the index is changed in it.
 	current := org.GetView()
 	for ordinal := range view.GetOrdinalCount() {
-		if seen.Test(uint(ordinal)) {
+		if a.yielder.Yield(); seen.Test(uint(ordinal)) {
+			keyHash, timestamp := view.GetIdentity(ordinal)
+			sum -= hashIdentity(ordinal, keyHash, timestamp)
 			continue
 		}
 		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && current.GetDocument(ordinal).TextTimestamp == entry.TextTimestamp {
@@ -229,7 +225,45 @@ func (a *audit) compareGeneration(ctx context.Context, name string, index *searc
 			mismatched = append(mismatched, search.Ordinal(ordinal))
 		}
 	}
+	if hasMismatch || sum != 0 {
+		mismatched = append(mismatched, a.findWrongDocuments(ctx, name, index, org, view)...)
+	}
 	return mismatched
+}
+
+// listUnchangedDocuments omits the texts that are later than the record. It ends early with ctx.
+func (a *audit) listUnchangedDocuments(ctx context.Context, index *search.View) iter.Seq[search.Document] {
+	return func(yield func(search.Document) bool) {
+		for indexed := range index.GetDocuments() {
+			if a.yielder.Yield(); ctx.Err() != nil || keyspace.Timestamp(indexed.TextTimestamp) <= a.state.clock && !yield(indexed) {
+				return
+			}
+		}
+	}
+}
+
+func hashIdentity(ordinal catalog.Ordinal, keyHash uint64, timestamp keyspace.Timestamp) uint64 {
+	var encoded [16]byte
+	binary.LittleEndian.PutUint64(encoded[:], keyHash)
+	binary.LittleEndian.PutUint64(encoded[8:], uint64(timestamp))
+	return xxh3.HashSeed(encoded[:], uint64(ordinal))
+}
+
+// findWrongDocuments returns the ordinals whose indexed text is not that of view, or is there twice.
+func (a *audit) findWrongDocuments(ctx context.Context, name string, index *search.View, org *catalog.Org, view *catalog.View) (wrong []search.Ordinal) {
+	seen := bitset.New(uint(view.GetOrdinalCount()))
+	for indexed := range a.listUnchangedDocuments(ctx, index) {
+		expectedHash, expectedTimestamp := view.GetIdentity(catalog.Ordinal(indexed.Ordinal))
+		if keyspace.Timestamp(indexed.TextTimestamp) != expectedTimestamp || indexed.KeyHash != expectedHash || !indexed.Segment.HasMatchingKeyHashes() ||
+			seen.Test(uint(indexed.Ordinal)) {
+			a.documents.addMismatch(func() string {
+				return fmt.Sprintf("%s holds a deleted, superseded or repeated text of %q in organization %q", name, indexed.ReadID(), org.Name)
+			})
+			wrong = append(wrong, indexed.Ordinal)
+		}
+		seen.Set(uint(indexed.Ordinal))
+	}
+	return wrong
 }
 
 // readID returns the ID of a document for a message, or the reason why it cannot be read.
