@@ -125,6 +125,13 @@ func (g *Group) ConfirmState(ctx context.Context, index uint64) error {
 	}
 }
 
+// RequestConfirmation starts what ConfirmState waits for, so that it overlaps the caller's work.
+func (g *Group) RequestConfirmation(index uint64) {
+	if index > g.barrier.confirmedIndex.Load() {
+		g.update(func() { g.barrier.awaitConfirmation(&readRound{done: make(chan struct{})}, index) })
+	}
+}
+
 // joinReadRound returns a round that has not been sent yet. The caller must call flushMessages.
 func (b *readBarrier) joinReadRound() (round *readRound, _ error) {
 	g := b.group

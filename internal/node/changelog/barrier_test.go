@@ -170,6 +170,30 @@ func TestStateThatOtherBarriersMissIsNotConfirmed(t *testing.T) {
 	})
 }
 
+func TestBarrierAlsoRequestsTheDigestsOfUncommittedEntries(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		// Both followers log an entry, whose commit waits for their acknowledgements.
+		c.dropMessages(func(_ link, body *pb.RaftProtocolMessage) bool { return body.GetType() == int32(raftpb.MsgAppResp) })
+		proposed, follower := make(chan error), c.getHost(nodeB).GetGroup(1)
+		go func() {
+			_, _, err := c.proposeValue(nodeA, 1, 0)
+			proposed <- err
+		}()
+		synctest.Wait()
+		index := follower.GetStatus().CommitIndex + 1
+		require.NoError(t, follower.WaitForReadBarrier(t.Context()))
+		c.network.setFilter(func(_ link, message *pb.RaftMessage) bool {
+			if message.GetProtocol() != nil {
+				message.Digest = nil
+			}
+			return message.FromMemberId != uint64(follower.memberID) || message.Digest.GetRequestedIndex() == 0
+		})
+		require.NoError(t, <-proposed)
+		synctest.Wait()
+		require.NoError(t, follower.ConfirmState(t.Context(), index), "the follower can send no further request")
+	})
+}
+
 func TestRoundIsSentWhileEarlierOneWaits(t *testing.T) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
 		c.network.setFilter(func(_ link, message *pb.RaftMessage) bool {

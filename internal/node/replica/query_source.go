@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -25,34 +26,35 @@ func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, t
 		return nil
 	}
 	_, err := serveRequest(s.host, reads[0].PartitionId, func(*replica, *changelog.Group) (*struct{}, error) {
-		replicas, barriers := make([]query.Replica, len(reads)), make([]*changelog.Group, 0, len(reads))
-		groups := make([]*changelog.Group, len(reads))
+		replicas, searched, barriers := make([]query.Replica, len(reads)), make([]searchedReplica, len(reads)), make([]*changelog.Group, 0, len(reads))
 		for i, read := range reads {
 			r, group := s.getReplica(keyspace.PartitionID(read.PartitionId)), s.config.GetGroup(changelog.GroupID(read.PartitionId))
 			if r == nil || group == nil {
 				return nil, newNoReplicaError(read.PartitionId)
 			}
-			if replicas[i], groups[i] = r, group; !r.hasApplied(keyspace.Timestamp(read.MinTimestamp)) {
+			if searched[i].replica, searched[i].group, replicas[i] = r, group, &searched[i]; !r.hasApplied(keyspace.Timestamp(read.MinTimestamp)) {
 				barriers = append(barriers, group)
 			}
 		}
-		start, seenIndexes := time.Now(), make([]uint64, len(reads))
+		start := time.Now()
 		err := s.waitForReadBarriers(ctx, barriers, func(passed changelog.PassedBarrier) {
-			i := slices.Index(groups, passed.Group)
-			timings[i].Barrier, timings[i].VoterNodeId, seenIndexes[i] = int64(passed.PassTime.Sub(start)), uint64(passed.LastSender), passed.AppliedIndex
+			i := slices.IndexFunc(replicas, func(r query.Replica) bool { return r.(*searchedReplica).group == passed.Group })
+			timings[i].Barrier, timings[i].VoterNodeId, searched[i].seenIndex = int64(passed.PassTime.Sub(start)), uint64(passed.LastSender), passed.AppliedIndex
 		})
 		if err != nil {
 			return nil, err
 		}
 		err = read(replicas)
 		// These precede the first wait, during which the other partitions apply entries that the read has not seen.
-		for i, r := range replicas {
-			seenIndexes[i] = max(seenIndexes[i], r.(*replica).visibleIndex.Load())
+		for i := range searched {
+			if r := &searched[i]; err != nil || !r.isPinned.Load() {
+				r.seenIndex = max(r.seenIndex, r.visibleIndex.Load())
+			}
 		}
-		for i, r := range replicas {
-			r.(*replica).load.searchNanoseconds.Add(uint64(timings[i].Run))
-			confirmationStart := time.Now()
-			err = r.(*replica).confirmRead(ctx, groups[i], seenIndexes[i], err)
+		for i := range searched {
+			r, confirmationStart := &searched[i], time.Now()
+			r.load.searchNanoseconds.Add(uint64(timings[i].Run))
+			err = r.confirmRead(ctx, r.group, r.seenIndex, err)
 			timings[i].Confirmation = int64(time.Since(confirmationStart))
 		}
 		return nil, err
@@ -60,9 +62,30 @@ func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, t
 	return err
 }
 
+// searchedReplica implements query.Replica for one call.
+type searchedReplica struct {
+	*replica
+	group *changelog.Group
+	// seenIndex is the last entry that the call may have seen, while isPinned is set. Otherwise it may see every applied one.
+	seenIndex uint64
+	isPinned  atomic.Bool
+}
+
+// PinState implements query.Replica. A busy partition applies further entries during every search, and confirming those would take a round trip after it.
+func (r *searchedReplica) PinState() {
+	if index := r.visibleIndex.Load(); index > r.seenIndex && r.group != nil {
+		r.seenIndex = index
+		r.group.RequestConfirmation(index)
+	}
+	r.isPinned.Store(true)
+}
+
+// UnpinState implements query.Replica.
+func (r *searchedReplica) UnpinState() { r.isPinned.Store(false) }
+
 // ReadState implements query.Replica.
-func (r *replica) ReadState(read func(query.State) error) error {
-	_, err := readWithinRange(r, func(current *state) (*struct{}, error) {
+func (r *searchedReplica) ReadState(read func(query.State) error) error {
+	_, err := readWithinRange(r.replica, func(current *state) (*struct{}, error) {
 		return nil, read(query.State{
 			Keys: current.keys, Clock: current.clock, Configuration: current.configuration, Generations: current.generations,
 			Documents: current.catalog, CatalogNumber: current.catalogNumber, SplitTime: current.splitTime,
@@ -73,6 +96,6 @@ func (r *replica) ReadState(read func(query.State) error) error {
 }
 
 // RecordSearch implements query.Replica.
-func (r *replica) RecordSearch(org string) {
+func (r *searchedReplica) RecordSearch(org string) {
 	r.load.recordRequest(func() keyspace.Key { return keyspace.GetHomeKey(org) })
 }

@@ -21,7 +21,7 @@ import (
 func (n splitNode) ReadReplicas(_ context.Context, reads []*pb.PartitionRead, _ []*pb.PartitionTimings, read func([]query.Replica) error) error {
 	var replicas []query.Replica
 	for _, read := range reads {
-		replicas = append(replicas, n.getReplica(keyspace.PartitionID(read.PartitionId)))
+		replicas = append(replicas, &searchedReplica{replica: n.getReplica(keyspace.PartitionID(read.PartitionId))})
 	}
 	return read(replicas)
 }

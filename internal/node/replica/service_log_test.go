@@ -96,6 +96,39 @@ func TestReadConfirmsTheRecordsThatWereAppliedAfterItsBarrier(t *testing.T) {
 	}
 }
 
+func TestPinnedSearchConfirmsOnlyTheRecordsBeforeItsPin(t *testing.T) {
+	for name, test := range map[string]struct {
+		steps       string
+		expectsWait bool
+	}{
+		"a record follows the pin":  {"pin apply", false},
+		"a record precedes the pin": {"apply pin", true},
+		"a later read":              {"pin apply unpin", true},
+		"an error":                  {"pin apply fail", true},
+	} {
+		n, _ := openLeadingNode(t)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		err := n.Service.ReadReplicas(ctx, []*pb.PartitionRead{{PartitionId: uint32(splitChildID)}}, []*pb.PartitionTimings{{}}, func(replicas []query.Replica) (err error) {
+			for step := range strings.FieldsSeq(test.steps) {
+				map[string]func(){
+					"pin": replicas[0].PinState, "unpin": replicas[0].UnpinState,
+					"apply": func() { n.getReplica(keyspace.PartitionID(splitChildID)).visibleIndex.Store(math.MaxUint64) },
+					"fail":  func() { err = apierror.New(apierror.TooLarge, "the page is too large") },
+				}[step]()
+			}
+			if test.expectsWait {
+				cancel()
+			}
+			return err
+		})
+		if cancel(); test.expectsWait {
+			require.ErrorContains(t, err, "confirmed entry", name)
+		} else {
+			require.NoError(t, err, name)
+		}
+	}
+}
+
 func TestFirstTokenCheckOfTermWaitsForCommittedRevocation(t *testing.T) {
 	n, group := openLeadingNode(t)
 	r, status := n.getReplica(keyspace.PartitionID(splitChildID)), group.GetStatus()

@@ -36,6 +36,7 @@ func (w *worker) limitAttributeNames(v *view, principals *pb.Principals, maxWrit
 	if !parser.MayHaveCondition(w.request) || principals == nil && !v.isHome(w.request.Org) {
 		return
 	}
+	v.replica.UnpinState()
 	v.attributes = &readableAttributes{catalog: v.Catalog, checkpoint: w.yieldIfDue, maxWriteTimestamp: maxWriteTimestamp, getSubject: func() *catalog.Subject {
 		if v.isHome(w.request.Org) {
 			return v.Catalog.ResolveUser(w.request.User)

@@ -17,6 +17,7 @@ func (w *worker) findPinnedDocument(v *view, statistics *search.Statistics) (*se
 	if !v.mayHaveDocumentID(w.request.Org, w.query) {
 		return nil, nil
 	}
+	v.replica.UnpinState()
 	stored, err := w.config.Store.GetDocument(w.request.Org, w.query.DocumentID)
 	if err != nil || !stored.IsLive() {
 		return nil, err

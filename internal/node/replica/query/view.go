@@ -37,6 +37,10 @@ type Source interface {
 type Replica interface {
 	// ReadState calls read with the current state, and again if a split overlapped that call.
 	ReadState(read func(State) error) error
+	// PinState declares that a successful call depends on no later record, so that only the earlier ones are confirmed before its reply.
+	PinState()
+	// UnpinState must precede any further read of the store's registers, or of the catalog outside a pinned view. It may be called concurrently.
+	UnpinState()
 	// RecordSearch counts a search toward the partition's load.
 	RecordSearch(org string)
 }
@@ -111,6 +115,7 @@ func (s *State) selectGeneration(request *pb.SearchRequest, guessedID uint64) (*
 type view struct {
 	State
 	generation.View
+	replica Replica
 	// generation is nil, and View is unset, after a wrong guess.
 	generation  *composite.Generation
 	recencyTime int64
@@ -130,7 +135,7 @@ func (c *call) pinViews(guessedID uint64) error {
 	for i, replica := range c.replicas {
 		v, org, partitionStart := &c.views[i], c.request.Org, time.Now()
 		replica.RecordSearch(org)
-		v.recencyTime = getRecencyTime(start)
+		v.replica, v.recencyTime = replica, getRecencyTime(start)
 		err := replica.ReadState(func(current State) (err error) {
 			v.release()
 			v.State = current
@@ -163,6 +168,7 @@ func (c *call) pinViews(guessedID uint64) error {
 		} else if err != nil {
 			return err
 		}
+		replica.PinState()
 	}
 	return nil
 }
