@@ -38,7 +38,7 @@ type TermStatistics struct {
 	ChunkCount uint64 `json:"chunk_count"`
 }
 
-// The values of RoundProfile.Name. An organization with one partition has only RoundSearch.
+// The values of RoundProfile.Name. An organization with one partition has only RoundSearch, as do most searches from a table of statistics.
 const (
 	RoundSearch     = "search"
 	RoundStatistics = "statistics"

@@ -958,10 +958,13 @@ type SearchResponse struct {
 	CatalogId uint64 `protobuf:"fixed64,22,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
 	// An ACL that was written after this position, which is at most acl_timestamp, has kept no document off the answer.
 	RejectionTimestamp uint64 `protobuf:"fixed64,23,opt,name=rejection_timestamp,json=rejectionTimestamp,proto3" json:"rejection_timestamp,omitempty"`
-	// Only in the reply to a Score without principals. They are unset, like all other fields, if the organization has no table of statistics.
-	Principals    *Principals `protobuf:"bytes,24,opt,name=principals,proto3" json:"principals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only in the home partition's reply to a Score without principals or with is_guess. They are unset, like all other fields,
+	// if the organization has no table of statistics, or if the guess has another generation or other statistics.
+	Principals *Principals `protobuf:"bytes,24,opt,name=principals,proto3" json:"principals,omitempty"`
+	// With principals, those after ScoreRequest.copy_timestamp, unless that is 0 or the replica no longer has them.
+	MembershipChanges *MembershipList `protobuf:"bytes,25,opt,name=membership_changes,json=membershipChanges,proto3" json:"membership_changes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
@@ -1165,6 +1168,13 @@ func (x *SearchResponse) GetRejectionTimestamp() uint64 {
 func (x *SearchResponse) GetPrincipals() *Principals {
 	if x != nil {
 		return x.Principals
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetMembershipChanges() *MembershipList {
+	if x != nil {
+		return x.MembershipChanges
 	}
 	return nil
 }
@@ -1527,7 +1537,12 @@ type ScoreRequest struct {
 	// If not 0, the number of partitions that contribute to the page. The hits of this call that are probably on it then have their texts.
 	PagePartitionCount uint32 `protobuf:"varint,7,opt,name=page_partition_count,json=pagePartitionCount,proto3" json:"page_partition_count,omitempty"`
 	// If set, it selects the hits that have their texts instead.
-	Sample        *PageSample `protobuf:"bytes,8,opt,name=sample,proto3" json:"sample,omitempty"`
+	Sample *PageSample `protobuf:"bytes,8,opt,name=sample,proto3" json:"sample,omitempty"`
+	// The router has guessed principals, and unless search has a cursor's position also its generation and statistics.
+	// The home partition checks the latter two, and scores with the user's current principals.
+	IsGuess bool `protobuf:"varint,9,opt,name=is_guess,json=isGuess,proto3" json:"is_guess,omitempty"`
+	// That of the router's HomeCopy, or 0.
+	CopyTimestamp uint64 `protobuf:"fixed64,10,opt,name=copy_timestamp,json=copyTimestamp,proto3" json:"copy_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1618,6 +1633,250 @@ func (x *ScoreRequest) GetSample() *PageSample {
 	return nil
 }
 
+func (x *ScoreRequest) GetIsGuess() bool {
+	if x != nil {
+		return x.IsGuess
+	}
+	return false
+}
+
+func (x *ScoreRequest) GetCopyTimestamp() uint64 {
+	if x != nil {
+		return x.CopyTimestamp
+	}
+	return 0
+}
+
+type CopyHomeRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	// It has only an org and a generation_id.
+	Search        *SearchRequest `protobuf:"bytes,2,opt,name=search,proto3" json:"search,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyHomeRequest) Reset() {
+	*x = CopyHomeRequest{}
+	mi := &file_query_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyHomeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyHomeRequest) ProtoMessage() {}
+
+func (x *CopyHomeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyHomeRequest.ProtoReflect.Descriptor instead.
+func (*CopyHomeRequest) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CopyHomeRequest) GetPartitionId() uint32 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *CopyHomeRequest) GetSearch() *SearchRequest {
+	if x != nil {
+		return x.Search
+	}
+	return nil
+}
+
+// It is empty if the organization has no table, has synonyms, or has too many memberships.
+type HomeCopy struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Table       *StatisticsTable       `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Memberships *MembershipList        `protobuf:"bytes,2,opt,name=memberships,proto3" json:"memberships,omitempty"`
+	// That of Expansion.
+	RecencyTime   int64 `protobuf:"varint,3,opt,name=recency_time,json=recencyTime,proto3" json:"recency_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HomeCopy) Reset() {
+	*x = HomeCopy{}
+	mi := &file_query_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HomeCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HomeCopy) ProtoMessage() {}
+
+func (x *HomeCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HomeCopy.ProtoReflect.Descriptor instead.
+func (*HomeCopy) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *HomeCopy) GetTable() *StatisticsTable {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *HomeCopy) GetMemberships() *MembershipList {
+	if x != nil {
+		return x.Memberships
+	}
+	return nil
+}
+
+func (x *HomeCopy) GetRecencyTime() int64 {
+	if x != nil {
+		return x.RecencyTime
+	}
+	return 0
+}
+
+// The memberships of an organization, or their changes in log order.
+type MembershipList struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*MembershipEntry     `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// They reflect the home partition's log up to this position.
+	Timestamp     uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MembershipList) Reset() {
+	*x = MembershipList{}
+	mi := &file_query_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipList) ProtoMessage() {}
+
+func (x *MembershipList) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipList.ProtoReflect.Descriptor instead.
+func (*MembershipList) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *MembershipList) GetEntries() []*MembershipEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *MembershipList) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+type MembershipEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are principals.
+	Member        string `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Group         string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	IsRemoved     bool   `protobuf:"varint,3,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MembershipEntry) Reset() {
+	*x = MembershipEntry{}
+	mi := &file_query_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipEntry) ProtoMessage() {}
+
+func (x *MembershipEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipEntry.ProtoReflect.Descriptor instead.
+func (*MembershipEntry) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *MembershipEntry) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *MembershipEntry) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *MembershipEntry) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
 // The best scores among the partitions that have answered a search.
 type PageSample struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1630,7 +1889,7 @@ type PageSample struct {
 
 func (x *PageSample) Reset() {
 	*x = PageSample{}
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1901,7 @@ func (x *PageSample) String() string {
 func (*PageSample) ProtoMessage() {}
 
 func (x *PageSample) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1914,7 @@ func (x *PageSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageSample.ProtoReflect.Descriptor instead.
 func (*PageSample) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{14}
+	return file_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PageSample) GetKeyShare() float64 {
@@ -1682,7 +1941,7 @@ type ScoreResponse struct {
 
 func (x *ScoreResponse) Reset() {
 	*x = ScoreResponse{}
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1953,7 @@ func (x *ScoreResponse) String() string {
 func (*ScoreResponse) ProtoMessage() {}
 
 func (x *ScoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1966,7 @@ func (x *ScoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScoreResponse.ProtoReflect.Descriptor instead.
 func (*ScoreResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{15}
+	return file_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScoreResponse) GetAnswers() []*SearchResponse {
@@ -1736,7 +1995,7 @@ type TextRead struct {
 
 func (x *TextRead) Reset() {
 	*x = TextRead{}
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +2007,7 @@ func (x *TextRead) String() string {
 func (*TextRead) ProtoMessage() {}
 
 func (x *TextRead) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +2020,7 @@ func (x *TextRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextRead.ProtoReflect.Descriptor instead.
 func (*TextRead) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{16}
+	return file_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TextRead) GetPartitionId() uint32 {
@@ -1797,7 +2056,7 @@ type FetchTextsRequest struct {
 
 func (x *FetchTextsRequest) Reset() {
 	*x = FetchTextsRequest{}
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +2068,7 @@ func (x *FetchTextsRequest) String() string {
 func (*FetchTextsRequest) ProtoMessage() {}
 
 func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +2081,7 @@ func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchTextsRequest.ProtoReflect.Descriptor instead.
 func (*FetchTextsRequest) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{17}
+	return file_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FetchTextsRequest) GetPartitions() []*TextRead {
@@ -1857,7 +2116,7 @@ type PartitionTexts struct {
 
 func (x *PartitionTexts) Reset() {
 	*x = PartitionTexts{}
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +2128,7 @@ func (x *PartitionTexts) String() string {
 func (*PartitionTexts) ProtoMessage() {}
 
 func (x *PartitionTexts) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +2141,7 @@ func (x *PartitionTexts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionTexts.ProtoReflect.Descriptor instead.
 func (*PartitionTexts) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{18}
+	return file_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PartitionTexts) GetTexts() []*HitText {
@@ -1909,7 +2168,7 @@ type FetchTextsResponse struct {
 
 func (x *FetchTextsResponse) Reset() {
 	*x = FetchTextsResponse{}
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2180,7 @@ func (x *FetchTextsResponse) String() string {
 func (*FetchTextsResponse) ProtoMessage() {}
 
 func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2193,7 @@ func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchTextsResponse.ProtoReflect.Descriptor instead.
 func (*FetchTextsResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{19}
+	return file_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FetchTextsResponse) GetAnswers() []*PartitionTexts {
@@ -2054,7 +2313,7 @@ const file_query_proto_rawDesc = "" +
 	"\x05group\x18s \x01(\x06R\x05group\"7\n" +
 	"\x05Facet\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xdb\b\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xa8\t\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -2086,7 +2345,8 @@ const file_query_proto_rawDesc = "" +
 	"\x13rejection_timestamp\x18\x17 \x01(\x06R\x12rejectionTimestamp\x128\n" +
 	"\n" +
 	"principals\x18\x18 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principalsB\x17\n" +
+	"principals\x12K\n" +
+	"\x12membership_changes\x18\x19 \x01(\v2\x1c.genswitch.v1.MembershipListR\x11membershipChangesB\x17\n" +
 	"\x15_membership_timestamp\"\x87\x01\n" +
 	"\rPartitionRead\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
@@ -2126,7 +2386,7 @@ const file_query_proto_rawDesc = "" +
 	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\"\x7f\n" +
 	"\x12StatisticsResponse\x12;\n" +
 	"\aanswers\x18\x01 \x03(\v2!.genswitch.v1.PartitionStatisticsR\aanswers\x12,\n" +
-	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\"\x99\x03\n" +
+	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\"\xdb\x03\n" +
 	"\fScoreRequest\x12;\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1b.genswitch.v1.PartitionReadR\n" +
@@ -2139,9 +2399,27 @@ const file_query_proto_rawDesc = "" +
 	"\tmin_score\x18\x05 \x01(\x01H\x00R\bminScore\x88\x01\x01\x12.\n" +
 	"\x13max_attribute_bytes\x18\x06 \x01(\rR\x11maxAttributeBytes\x120\n" +
 	"\x14page_partition_count\x18\a \x01(\rR\x12pagePartitionCount\x120\n" +
-	"\x06sample\x18\b \x01(\v2\x18.genswitch.v1.PageSampleR\x06sampleB\f\n" +
+	"\x06sample\x18\b \x01(\v2\x18.genswitch.v1.PageSampleR\x06sample\x12\x19\n" +
+	"\bis_guess\x18\t \x01(\bR\aisGuess\x12%\n" +
+	"\x0ecopy_timestamp\x18\n" +
+	" \x01(\x06R\rcopyTimestampB\f\n" +
 	"\n" +
-	"_min_score\"A\n" +
+	"_min_score\"i\n" +
+	"\x0fCopyHomeRequest\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x123\n" +
+	"\x06search\x18\x02 \x01(\v2\x1b.genswitch.v1.SearchRequestR\x06search\"\xa2\x01\n" +
+	"\bHomeCopy\x123\n" +
+	"\x05table\x18\x01 \x01(\v2\x1d.genswitch.v1.StatisticsTableR\x05table\x12>\n" +
+	"\vmemberships\x18\x02 \x01(\v2\x1c.genswitch.v1.MembershipListR\vmemberships\x12!\n" +
+	"\frecency_time\x18\x03 \x01(\x03R\vrecencyTime\"g\n" +
+	"\x0eMembershipList\x127\n" +
+	"\aentries\x18\x01 \x03(\v2\x1d.genswitch.v1.MembershipEntryR\aentries\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"^\n" +
+	"\x0fMembershipEntry\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\x03 \x01(\bR\tisRemoved\"A\n" +
 	"\n" +
 	"PageSample\x12\x1b\n" +
 	"\tkey_share\x18\x01 \x01(\x01R\bkeyShare\x12\x16\n" +
@@ -2168,13 +2446,14 @@ const file_query_proto_rawDesc = "" +
 	"principals\"z\n" +
 	"\x12FetchTextsResponse\x126\n" +
 	"\aanswers\x18\x01 \x03(\v2\x1c.genswitch.v1.PartitionTextsR\aanswers\x12,\n" +
-	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node2\xb7\x02\n" +
+	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node2\xfa\x02\n" +
 	"\x05Query\x12C\n" +
 	"\x06Search\x12\x1b.genswitch.v1.SearchRequest\x1a\x1c.genswitch.v1.SearchResponse\x12V\n" +
 	"\x11CollectStatistics\x12\x1f.genswitch.v1.StatisticsRequest\x1a .genswitch.v1.StatisticsResponse\x12@\n" +
 	"\x05Score\x12\x1a.genswitch.v1.ScoreRequest\x1a\x1b.genswitch.v1.ScoreResponse\x12O\n" +
 	"\n" +
-	"FetchTexts\x12\x1f.genswitch.v1.FetchTextsRequest\x1a .genswitch.v1.FetchTextsResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"FetchTexts\x12\x1f.genswitch.v1.FetchTextsRequest\x1a .genswitch.v1.FetchTextsResponse\x12A\n" +
+	"\bCopyHome\x12\x1d.genswitch.v1.CopyHomeRequest\x1a\x16.genswitch.v1.HomeCopyB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_query_proto_rawDescOnce sync.Once
@@ -2188,7 +2467,7 @@ func file_query_proto_rawDescGZIP() []byte {
 	return file_query_proto_rawDescData
 }
 
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_query_proto_goTypes = []any{
 	(*Statistics)(nil),          // 0: genswitch.v1.Statistics
 	(*SearchAfter)(nil),         // 1: genswitch.v1.SearchAfter
@@ -2204,77 +2483,89 @@ var file_query_proto_goTypes = []any{
 	(*PartitionStatistics)(nil), // 11: genswitch.v1.PartitionStatistics
 	(*StatisticsResponse)(nil),  // 12: genswitch.v1.StatisticsResponse
 	(*ScoreRequest)(nil),        // 13: genswitch.v1.ScoreRequest
-	(*PageSample)(nil),          // 14: genswitch.v1.PageSample
-	(*ScoreResponse)(nil),       // 15: genswitch.v1.ScoreResponse
-	(*TextRead)(nil),            // 16: genswitch.v1.TextRead
-	(*FetchTextsRequest)(nil),   // 17: genswitch.v1.FetchTextsRequest
-	(*PartitionTexts)(nil),      // 18: genswitch.v1.PartitionTexts
-	(*FetchTextsResponse)(nil),  // 19: genswitch.v1.FetchTextsResponse
-	(*Expansion)(nil),           // 20: genswitch.v1.Expansion
-	(*RangeFacet)(nil),          // 21: genswitch.v1.RangeFacet
-	(*Passage)(nil),             // 22: genswitch.v1.Passage
-	(*KeyRange)(nil),            // 23: genswitch.v1.KeyRange
-	(*NodeReport)(nil),          // 24: genswitch.v1.NodeReport
-	(*RangeCounts)(nil),         // 25: genswitch.v1.RangeCounts
-	(*GroupSample)(nil),         // 26: genswitch.v1.GroupSample
-	(*Principals)(nil),          // 27: genswitch.v1.Principals
-	(*CandidateRequest)(nil),    // 28: genswitch.v1.CandidateRequest
-	(*Correction)(nil),          // 29: genswitch.v1.Correction
+	(*CopyHomeRequest)(nil),     // 14: genswitch.v1.CopyHomeRequest
+	(*HomeCopy)(nil),            // 15: genswitch.v1.HomeCopy
+	(*MembershipList)(nil),      // 16: genswitch.v1.MembershipList
+	(*MembershipEntry)(nil),     // 17: genswitch.v1.MembershipEntry
+	(*PageSample)(nil),          // 18: genswitch.v1.PageSample
+	(*ScoreResponse)(nil),       // 19: genswitch.v1.ScoreResponse
+	(*TextRead)(nil),            // 20: genswitch.v1.TextRead
+	(*FetchTextsRequest)(nil),   // 21: genswitch.v1.FetchTextsRequest
+	(*PartitionTexts)(nil),      // 22: genswitch.v1.PartitionTexts
+	(*FetchTextsResponse)(nil),  // 23: genswitch.v1.FetchTextsResponse
+	(*Expansion)(nil),           // 24: genswitch.v1.Expansion
+	(*RangeFacet)(nil),          // 25: genswitch.v1.RangeFacet
+	(*Passage)(nil),             // 26: genswitch.v1.Passage
+	(*KeyRange)(nil),            // 27: genswitch.v1.KeyRange
+	(*NodeReport)(nil),          // 28: genswitch.v1.NodeReport
+	(*RangeCounts)(nil),         // 29: genswitch.v1.RangeCounts
+	(*GroupSample)(nil),         // 30: genswitch.v1.GroupSample
+	(*Principals)(nil),          // 31: genswitch.v1.Principals
+	(*CandidateRequest)(nil),    // 32: genswitch.v1.CandidateRequest
+	(*Correction)(nil),          // 33: genswitch.v1.Correction
+	(*StatisticsTable)(nil),     // 34: genswitch.v1.StatisticsTable
 }
 var file_query_proto_depIdxs = []int32{
-	20, // 0: genswitch.v1.Statistics.expansion:type_name -> genswitch.v1.Expansion
-	20, // 1: genswitch.v1.SearchRequest.expansion:type_name -> genswitch.v1.Expansion
+	24, // 0: genswitch.v1.Statistics.expansion:type_name -> genswitch.v1.Expansion
+	24, // 1: genswitch.v1.SearchRequest.expansion:type_name -> genswitch.v1.Expansion
 	0,  // 2: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
 	1,  // 3: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
 	2,  // 4: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
-	21, // 5: genswitch.v1.SearchRequest.range_facets:type_name -> genswitch.v1.RangeFacet
-	22, // 6: genswitch.v1.HitText.passages:type_name -> genswitch.v1.Passage
+	25, // 5: genswitch.v1.SearchRequest.range_facets:type_name -> genswitch.v1.RangeFacet
+	26, // 6: genswitch.v1.HitText.passages:type_name -> genswitch.v1.Passage
 	4,  // 7: genswitch.v1.Hit.reference:type_name -> genswitch.v1.TextReference
 	5,  // 8: genswitch.v1.Hit.text:type_name -> genswitch.v1.HitText
-	23, // 9: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
+	27, // 9: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
 	6,  // 10: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
 	0,  // 11: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
-	24, // 12: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
+	28, // 12: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
 	7,  // 13: genswitch.v1.SearchResponse.facets:type_name -> genswitch.v1.Facet
-	25, // 14: genswitch.v1.SearchResponse.range_counts:type_name -> genswitch.v1.RangeCounts
-	26, // 15: genswitch.v1.SearchResponse.group_sample:type_name -> genswitch.v1.GroupSample
-	27, // 16: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
-	9,  // 17: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 18: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
-	28, // 19: genswitch.v1.StatisticsRequest.candidates:type_name -> genswitch.v1.CandidateRequest
-	27, // 20: genswitch.v1.StatisticsRequest.principals:type_name -> genswitch.v1.Principals
-	23, // 21: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
-	0,  // 22: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
-	27, // 23: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
-	29, // 24: genswitch.v1.PartitionStatistics.corrections:type_name -> genswitch.v1.Correction
-	11, // 25: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
-	24, // 26: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
-	9,  // 27: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 28: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
-	27, // 29: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
-	14, // 30: genswitch.v1.ScoreRequest.sample:type_name -> genswitch.v1.PageSample
-	8,  // 31: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
-	24, // 32: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
-	4,  // 33: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
-	16, // 34: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
-	3,  // 35: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
-	5,  // 36: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
-	27, // 37: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
-	18, // 38: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
-	24, // 39: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
-	3,  // 40: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
-	10, // 41: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
-	13, // 42: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
-	17, // 43: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
-	8,  // 44: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
-	12, // 45: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
-	15, // 46: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
-	19, // 47: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	44, // [44:48] is the sub-list for method output_type
-	40, // [40:44] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	29, // 14: genswitch.v1.SearchResponse.range_counts:type_name -> genswitch.v1.RangeCounts
+	30, // 15: genswitch.v1.SearchResponse.group_sample:type_name -> genswitch.v1.GroupSample
+	31, // 16: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
+	16, // 17: genswitch.v1.SearchResponse.membership_changes:type_name -> genswitch.v1.MembershipList
+	9,  // 18: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 19: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
+	32, // 20: genswitch.v1.StatisticsRequest.candidates:type_name -> genswitch.v1.CandidateRequest
+	31, // 21: genswitch.v1.StatisticsRequest.principals:type_name -> genswitch.v1.Principals
+	27, // 22: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
+	0,  // 23: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
+	31, // 24: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
+	33, // 25: genswitch.v1.PartitionStatistics.corrections:type_name -> genswitch.v1.Correction
+	11, // 26: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
+	28, // 27: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
+	9,  // 28: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 29: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
+	31, // 30: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
+	18, // 31: genswitch.v1.ScoreRequest.sample:type_name -> genswitch.v1.PageSample
+	3,  // 32: genswitch.v1.CopyHomeRequest.search:type_name -> genswitch.v1.SearchRequest
+	34, // 33: genswitch.v1.HomeCopy.table:type_name -> genswitch.v1.StatisticsTable
+	16, // 34: genswitch.v1.HomeCopy.memberships:type_name -> genswitch.v1.MembershipList
+	17, // 35: genswitch.v1.MembershipList.entries:type_name -> genswitch.v1.MembershipEntry
+	8,  // 36: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
+	28, // 37: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
+	4,  // 38: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
+	20, // 39: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
+	3,  // 40: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
+	5,  // 41: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
+	31, // 42: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
+	22, // 43: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
+	28, // 44: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
+	3,  // 45: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
+	10, // 46: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
+	13, // 47: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
+	21, // 48: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
+	14, // 49: genswitch.v1.Query.CopyHome:input_type -> genswitch.v1.CopyHomeRequest
+	8,  // 50: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
+	12, // 51: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
+	19, // 52: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
+	23, // 53: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	15, // 54: genswitch.v1.Query.CopyHome:output_type -> genswitch.v1.HomeCopy
+	50, // [50:55] is the sub-list for method output_type
+	45, // [45:50] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -2295,7 +2586,7 @@ func file_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Query_CollectStatistics_FullMethodName = "/genswitch.v1.Query/CollectStatistics"
 	Query_Score_FullMethodName             = "/genswitch.v1.Query/Score"
 	Query_FetchTexts_FullMethodName        = "/genswitch.v1.Query/FetchTexts"
+	Query_CopyHome_FullMethodName          = "/genswitch.v1.Query/CopyHome"
 )
 
 // QueryClient is the client API for Query service.
@@ -38,6 +39,8 @@ type QueryClient interface {
 	CollectStatistics(ctx context.Context, in *StatisticsRequest, opts ...grpc.CallOption) (*StatisticsResponse, error)
 	Score(ctx context.Context, in *ScoreRequest, opts ...grpc.CallOption) (*ScoreResponse, error)
 	FetchTexts(ctx context.Context, in *FetchTextsRequest, opts ...grpc.CallOption) (*FetchTextsResponse, error)
+	// Returns what a router needs to guess the home partition's part in the organization's searches.
+	CopyHome(ctx context.Context, in *CopyHomeRequest, opts ...grpc.CallOption) (*HomeCopy, error)
 }
 
 type queryClient struct {
@@ -88,6 +91,16 @@ func (c *queryClient) FetchTexts(ctx context.Context, in *FetchTextsRequest, opt
 	return out, nil
 }
 
+func (c *queryClient) CopyHome(ctx context.Context, in *CopyHomeRequest, opts ...grpc.CallOption) (*HomeCopy, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HomeCopy)
+	err := c.cc.Invoke(ctx, Query_CopyHome_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // QueryServer is the server API for Query service.
 // All implementations must embed UnimplementedQueryServer
 // for forward compatibility.
@@ -101,6 +114,8 @@ type QueryServer interface {
 	CollectStatistics(context.Context, *StatisticsRequest) (*StatisticsResponse, error)
 	Score(context.Context, *ScoreRequest) (*ScoreResponse, error)
 	FetchTexts(context.Context, *FetchTextsRequest) (*FetchTextsResponse, error)
+	// Returns what a router needs to guess the home partition's part in the organization's searches.
+	CopyHome(context.Context, *CopyHomeRequest) (*HomeCopy, error)
 	mustEmbedUnimplementedQueryServer()
 }
 
@@ -122,6 +137,9 @@ func (UnimplementedQueryServer) Score(context.Context, *ScoreRequest) (*ScoreRes
 }
 func (UnimplementedQueryServer) FetchTexts(context.Context, *FetchTextsRequest) (*FetchTextsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FetchTexts not implemented")
+}
+func (UnimplementedQueryServer) CopyHome(context.Context, *CopyHomeRequest) (*HomeCopy, error) {
+	return nil, status.Error(codes.Unimplemented, "method CopyHome not implemented")
 }
 func (UnimplementedQueryServer) mustEmbedUnimplementedQueryServer() {}
 func (UnimplementedQueryServer) testEmbeddedByValue()               {}
@@ -216,6 +234,24 @@ func _Query_FetchTexts_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Query_CopyHome_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CopyHomeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(QueryServer).CopyHome(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Query_CopyHome_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(QueryServer).CopyHome(ctx, req.(*CopyHomeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Query_ServiceDesc is the grpc.ServiceDesc for Query service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -238,6 +274,10 @@ var Query_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FetchTexts",
 			Handler:    _Query_FetchTexts_Handler,
+		},
+		{
+			MethodName: "CopyHome",
+			Handler:    _Query_CopyHome_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

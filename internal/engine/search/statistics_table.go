@@ -53,6 +53,15 @@ func LookUpStatistics(q *queryplan.Plan, table *pb.StatisticsTable) Statistics {
 	return statistics
 }
 
+// EncodeTableStatistics returns the statistics of q in table as a message without an expansion. listsTerms is that of pb.SearchRequest.
+func EncodeTableStatistics(q *queryplan.Plan, table *pb.StatisticsTable, listsTerms bool) *pb.Statistics {
+	encoded := LookUpStatistics(q, table).Encode()
+	if encoded.TableId = table.Id; listsTerms {
+		encoded.Terms = ListScoredTerms(q)
+	}
+	return encoded
+}
+
 // ListScoredTerms returns the term of each element of the frequencies in Statistics.
 func ListScoredTerms(q *queryplan.Plan) [][]byte {
 	terms := make([][]byte, q.ScoredCount)

@@ -186,11 +186,11 @@ func TestBarrierAlsoRequestsTheDigestsOfUncommittedEntries(t *testing.T) {
 			if message.GetProtocol() != nil {
 				message.Digest = nil
 			}
-			return message.FromMemberId != uint64(follower.memberID) || message.Digest.GetRequestedIndex() == 0
+			return message.FromMemberId != uint64(follower.memberID) && message.ToMemberId != uint64(follower.memberID) || message.Digest.GetRequestedIndex() == 0
 		})
 		require.NoError(t, <-proposed)
 		synctest.Wait()
-		require.NoError(t, follower.ConfirmState(t.Context(), index), "the follower can send no further request")
+		require.NoError(t, follower.ConfirmState(t.Context(), index), "the follower can neither send nor get a further request")
 	})
 }
 

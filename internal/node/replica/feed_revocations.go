@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 	"time"
@@ -79,10 +80,8 @@ func (l *membershipLog) discardExpired(now time.Time) {
 func (l *membershipLog) listEntries(afterTimestamp uint64) (entries []membershipEntry, isComplete bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if index := slices.IndexFunc(l.entries, func(entry membershipEntry) bool { return entry.change.Timestamp > afterTimestamp }); index >= 0 {
-		entries = slices.Clone(l.entries[index:])
-	}
-	return entries, afterTimestamp >= l.discardedTimestamp
+	index := sort.Search(len(l.entries), func(i int) bool { return l.entries[i].change.Timestamp > afterTimestamp })
+	return slices.Clone(l.entries[index:]), afterTimestamp >= l.discardedTimestamp
 }
 
 // ReadRevocations implements pb.DataServer.

@@ -95,6 +95,23 @@ func (r *searchedReplica) ReadState(read func(query.State) error) error {
 	return err
 }
 
+// ListMembershipChanges implements query.Replica. They only keep a router's guesses current, and so need no confirmation.
+func (r *searchedReplica) ListMembershipChanges(org string, after keyspace.Timestamp, maxCount int) *pb.MembershipList {
+	current := r.state.Load()
+	entries, isComplete := r.recentMemberships.listEntries(uint64(after))
+	if current == nil || !isComplete || after < current.loadTimestamp || len(entries) > maxCount {
+		return nil
+	}
+	changes := &pb.MembershipList{Timestamp: uint64(current.clock)}
+	for _, entry := range entries {
+		if operation := entry.change.Operation; operation.GetOrg() == org && entry.change.Timestamp <= changes.Timestamp {
+			isRemoved := operation.Kind != pb.OperationKind_OPERATION_KIND_ADD_MEMBER
+			changes.Entries = append(changes.Entries, &pb.MembershipEntry{Member: operation.Principal, Group: "group:" + operation.Id, IsRemoved: isRemoved})
+		}
+	}
+	return changes
+}
+
 // RecordSearch implements query.Replica.
 func (r *searchedReplica) RecordSearch(org string) {
 	r.load.recordRequest(func() keyspace.Key { return keyspace.GetHomeKey(org) })

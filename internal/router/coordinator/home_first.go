@@ -19,16 +19,17 @@ const (
 	NoExtraRound ExtraRound = iota
 	ExtraTexts
 	ExtraUser
+	ExtraGuess
 	ExtraThreshold
 	// ExtraStatistics means that FindPage has answered.
 	ExtraStatistics
 )
 
 // ExtraRoundNames is indexed by ExtraRound.
-var ExtraRoundNames = [...]string{"none", "texts", "user", "threshold", "statistics"}
+var ExtraRoundNames = [...]string{"none", "texts", "user", "guess", "threshold", "statistics"}
 
 // FindPageFromTable answers the query of an organization that has a table of statistics, usually with one call for each partition.
-// The home partition resolves the user and scores first. It returns neither a page nor an error if FindPage of a new Search must
+// Unless s.Guesser has a guess, the home partition resolves the user and scores first. It returns neither a page nor an error if FindPage of a new Search must
 // answer instead: for other queries, and if the user's memberships change. guessedGenerationID is that of FindPage.
 func (s *Search) FindPageFromTable(memory *Memory, guessedGenerationID uint64) (*pb.SearchResponse, error) {
 	if q := s.query; q.CountTotal || q.Sort != nil || q.Statistics == nil && (q.CorrectsTypos || parser.MayHaveCondition(q)) {
@@ -40,15 +41,11 @@ func (s *Search) FindPageFromTable(memory *Memory, guessedGenerationID uint64) (
 		return nil, nil
 	}
 	defer s.RecordAnswers(memory)
-	home, err := s.scoreHome()
-	if home == nil {
+	page, err := s.scoreFromTable(tokens)
+	if page == nil || err != nil {
 		return nil, err
 	}
-	threshold := s.estimateThreshold(s.parts[:1], s.parts, maxHomeThresholdMissChance)
-	page, err := s.scoreAboveThreshold(s.parts, s.parts[1:], home.Principals, threshold)
-	if err != nil {
-		return nil, err
-	}
+	home := s.parts[0].answer
 	page.GenerationId, page.GenerationName, page.Statistics = home.GenerationId, home.GenerationName, s.query.Statistics
 	user := s.query.User
 	if s.precedesTokens(page, tokens) {
@@ -58,11 +55,11 @@ func (s *Search) FindPageFromTable(memory *Memory, guessedGenerationID uint64) (
 	case s.HasMissedThreshold:
 		s.ExtraRound = ExtraThreshold
 	case user != "":
-		s.ExtraRound = ExtraUser
+		s.ExtraRound = max(s.ExtraRound, ExtraUser)
 	case slices.ContainsFunc(page.Hits, func(hit *pb.Hit) bool { return hit.Text == nil }):
-		s.ExtraRound = ExtraTexts
+		s.ExtraRound = max(s.ExtraRound, ExtraTexts)
 	}
-	// With an equal timestamp, the principals were current during the whole second round.
+	// With an equal timestamp, the principals were current during all barriers of the other partitions.
 	confirmed, err := s.fetchTexts(page, user)
 	if err != nil || user != "" && confirmed.MembershipTimestamp != home.Principals.MembershipTimestamp || removeSupersededHits(page) {
 		return nil, err
@@ -70,28 +67,48 @@ func (s *Search) FindPageFromTable(memory *Memory, guessedGenerationID uint64) (
 	return page, nil
 }
 
-// scoreHome returns the answer of the home partition, whose generation and statistics it adopts, or nil if that has no table.
-func (s *Search) scoreHome() (*pb.SearchResponse, error) {
+// scoreFromTable returns the page of all partitions' answers, or nil if the home partition has no table.
+func (s *Search) scoreFromTable(tokens []replicaTokens) (*pb.SearchResponse, error) {
 	s.sample = &pb.PageSample{}
-	answers, err := s.cluster.Score(s.buildScoreRequest(s.parts[:1], nil, nil))
-	if err != nil || answers[0].Principals == nil {
-		return nil, err
+	home, areOthersValid, err := s.scoreWithGuess(&tokens[0])
+	if home == nil && err == nil {
+		home, _, err = s.requestHome(s.buildScoreRequest(s.parts[:1], nil, nil))
 	}
-	home := answers[0]
-	s.generationID, s.generationUUID = home.GenerationId, home.GenerationUuid
-	if err := s.acceptScores(s.parts[0], home); err != nil {
+	if home == nil || err != nil {
 		return nil, err
+	} else if areOthersValid {
+		return s.mergeAnswers(s.parts), nil
 	}
-	s.query, s.sample = s.query.CloneVT(), &pb.PageSample{KeyShare: s.measureKeyShare(s.parts[:1])}
-	s.query.GenerationId, s.query.Statistics = home.GenerationId, cmp.Or(s.query.Statistics, home.Statistics)
+	s.sample = &pb.PageSample{KeyShare: s.measureKeyShare(s.parts[:1])}
 	for _, hit := range home.Hits {
 		s.sample.Scores = append(s.sample.Scores, hit.Score)
 	}
-	return home, nil
+	threshold := s.estimateThreshold(s.parts[:1], s.parts, maxHomeThresholdMissChance)
+	return s.scoreAboveThreshold(s.parts, s.parts[1:], home.Principals, threshold)
+}
+
+// requestHome runs a round that starts with the home partition, and adopts its generation and statistics. It returns no answer if that has declined.
+func (s *Search) requestHome(request *pb.ScoreRequest) (home *pb.SearchResponse, others []*pb.SearchResponse, _ error) {
+	if s.Guesser != nil {
+		request.CopyTimestamp = s.Guesser.GetTimestamp()
+	}
+	answers, err := s.cluster.Score(request)
+	if err != nil {
+		return nil, nil, err
+	}
+	if home = answers[0]; s.Guesser != nil {
+		s.Guesser.RecordHomeAnswer(home)
+	}
+	if home.Principals == nil {
+		return nil, nil, nil
+	}
+	s.generationID, s.generationUUID, s.query = home.GenerationId, home.GenerationUuid, s.query.CloneVT()
+	s.query.GenerationId, s.query.Statistics = home.GenerationId, cmp.Or(request.Search.Statistics, home.Statistics)
+	return home, answers[1:], s.acceptScores(s.parts[0], home)
 }
 
 // precedesTokens reports whether the hits of page, and the ACLs that have kept documents off it, were last written at or before tokens.
-// They were then unchanged from before the home partition's answer until their own partitions' barriers, which began after it.
+// They were then unchanged from the start of the search until their partitions' barriers, and the principals were current at an instant in between.
 func (s *Search) precedesTokens(page *pb.SearchResponse, tokens []replicaTokens) bool {
 	for i := 1; i < len(s.parts); i++ {
 		p := s.parts[i]

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,13 +21,22 @@ func listRoundNames(response *client.SearchResponse) (names []string) {
 	return names
 }
 
-// waitForTwoRounds returns once router answers request from the home partition and then from the others.
-func (o *organization) waitForTwoRounds(router *client.Client, request client.SearchRequest) (response *client.SearchResponse) {
+var homeFirstRounds, guessedRounds = []string{api.RoundHome, api.RoundScore}, []string{api.RoundSearch}
+
+// preventGuesses gives o synonyms, which no router copies.
+func (o *organization) preventGuesses() {
+	write := o.newOperation(client.OpSetSynonyms, "")
+	write.Sets = [][]string{{"sso", "single sign on"}}
+	o.writeOperations(write)
+}
+
+// waitForRounds returns once router answers request in the expected rounds.
+func (o *organization) waitForRounds(router *client.Client, request client.SearchRequest, expected []string) (response *client.SearchResponse) {
 	o.t.Helper()
 	request.Profile = true
-	waitUntil(o.t, "a search of two rounds", func() error {
+	waitUntil(o.t, fmt.Sprint("a search with the rounds ", expected), func() error {
 		response = o.searchUntilFresh(router, request)
-		if names := listRoundNames(response); len(names) != 2 || names[0] != api.RoundHome {
+		if names := listRoundNames(response); !slices.Equal(names, expected) {
 			return fmt.Errorf("the rounds are %v", names)
 		}
 		return nil
@@ -34,26 +44,72 @@ func (o *organization) waitForTwoRounds(router *client.Client, request client.Se
 	return response
 }
 
-func TestHomeFirstSearchEqualsTheReferenceAndTheOtherRounds(t *testing.T) {
-	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"acme": 4}, NodeArguments: tableArguments})
-	o := f.newOrganization("acme")
-	o.loadDocuments(600)
-	o.writeRange(0, 40, o.newChange)
-	// The table of the new generation has seen all documents, and so is not replaced.
+func TestSearchesFromATableEqualTheReferenceAndEachOther(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"guessed": 4, "home-first": 4}, NodeArguments: tableArguments})
+	guessed, homeFirst := f.newOrganization("guessed"), f.newOrganization("home-first")
+	homeFirst.preventGuesses()
+	for _, o := range []*organization{guessed, homeFirst} {
+		o.loadDocuments(600)
+		o.writeRange(0, 40, o.newChange)
+	}
+	// The tables of the new generation have seen all documents, and so are not replaced.
 	f.buildNewGeneration()
 	f.cutOver()
-	for _, request := range sampleQueries {
-		request.Passages, request.TitleHighlights = 1, true
-		homeFirst := o.waitForTwoRounds(f.api, request)
-		request.Total, request.Profile = true, true
-		counted := o.searchUntilFresh(f.api, request)
-		require.Equal(t, api.RoundStatistics, counted.Profile.Rounds[0].Name)
-		require.Equal(t, counted.Hits, homeFirst.Hits)
+	for o, rounds := range map[*organization][]string{guessed: guessedRounds, homeFirst: homeFirstRounds} {
+		for _, request := range sampleQueries {
+			request.Passages, request.TitleHighlights = 1, true
+			response := o.waitForRounds(f.api, request, rounds)
+			request.Total, request.Profile = true, true
+			counted := o.searchUntilFresh(f.api, request)
+			require.Equal(t, api.RoundStatistics, counted.Profile.Rounds[0].Name)
+			require.Equal(t, counted.Hits, response.Hits)
 
-		request.Total, request.Cursor = false, counted.NextCursor
-		o.waitForTwoRounds(f.api, request)
+			request.Total, request.Cursor = false, counted.NextCursor
+			o.waitForRounds(f.api, request, rounds)
+		}
+		o.requireActiveAnswers(newGeneration)
 	}
-	o.requireActiveAnswers(newGeneration)
+}
+
+// Each change goes through another router than the searches, whose copy is then wrong.
+func TestWrongGuessChangesNoAnswerAndIsCorrected(t *testing.T) {
+	const privateCount = 12
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 2, SplitOrgs: map[string]int{"acme": 3}, NodeArguments: tableArguments})
+	router, o := f.routerClients[0], f.newOrganization("acme")
+	f.api = f.routerClients[1]
+	o.loadDocuments(600)
+	o.writeRange(0, privateCount, func(index int) client.Operation {
+		put := o.newPut(fmt.Sprint("private-", index))
+		put.Body, put.ACL.Allow = "needle", []string{"group:staff"}
+		return put
+	})
+	o.writeOperations(o.newMembership(client.OpAddMember, "staff", "group:team"))
+	request := client.SearchRequest{Query: "needle", User: "agent", Limit: 2 * privateCount}
+	requireAnswers := func(expectedGeneration string, expectedHitCount int) {
+		t.Helper()
+		for _, response := range []*client.SearchResponse{o.searchUntilFresh(router, request), o.waitForRounds(router, request, guessedRounds)} {
+			require.Equal(t, expectedGeneration, response.Generation)
+			require.Len(t, response.Hits, expectedHitCount)
+		}
+	}
+	requireAnswers(oldGeneration, 0)
+	o.writeOperations(o.newMembership(client.OpAddMember, "team", "user:agent"))
+	requireAnswers(oldGeneration, privateCount)
+	o.writeOperations(o.newMembership(client.OpRemoveMember, "staff", "group:team"))
+	requireAnswers(oldGeneration, 0)
+	o.writeOperations(o.newMembership(client.OpAddMember, "staff", "user:agent"))
+	f.buildNewGeneration()
+	f.cutOver()
+	requireAnswers(newGeneration, privateCount)
+	f.rollBack()
+	requireAnswers(oldGeneration, privateCount)
+
+	request.Query = "pin"
+	requireAnswers(oldGeneration, 0)
+	synonyms := o.newOperation(client.OpSetSynonyms, "")
+	synonyms.Sets = [][]string{{"pin", "needle"}}
+	o.writeOperations(synonyms)
+	require.Len(t, o.searchUntilFresh(router, request).Hits, privateCount)
 }
 
 // The writes commit while the home partition's reply is delayed, so the other partitions apply the earlier principals to later ACLs.
@@ -62,6 +118,7 @@ func TestHomeFirstSearchNeverMixesEarlierMembershipsWithLaterACLs(t *testing.T) 
 	f := startParallelFixture(t, localcluster.Config{RouterCount: 2, SplitOrgs: map[string]int{"acme": 3}, NodeArguments: tableArguments})
 	delayed, o := f.routerClients[0], f.newOrganization("acme")
 	f.api = f.routerClients[1]
+	o.preventGuesses()
 	o.loadDocuments(600)
 	setACLs := func(groups ...string) {
 		o.writeRange(0, movedCount, func(index int) client.Operation {
@@ -79,7 +136,7 @@ func TestHomeFirstSearchNeverMixesEarlierMembershipsWithLaterACLs(t *testing.T) 
 	request := client.SearchRequest{Query: "needle", User: "mover", Limit: 2 * movedCount}
 	searchDuring := func(write func()) *client.SearchResponse {
 		for range 30 { // The router gets a token from each replica that it uses.
-			o.waitForTwoRounds(delayed, request)
+			o.waitForRounds(delayed, request, homeFirstRounds)
 		}
 		f.setFaults(f.Routers[:1], fault.Plan{Links: map[string]fault.Link{fault.AnyAddress: {Receive: fault.Direction{Delay: replyDelay}}}})
 		defer f.setFaults(f.Routers[:1], fault.Plan{})

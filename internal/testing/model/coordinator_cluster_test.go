@@ -76,8 +76,10 @@ type replicaDefects struct {
 	ignoresTokens, omitsFirstBarrier, omitsScoringBarrier, omitsLastBarrier, forgetsWriteTimestamps, forgetsACLTimestamps, reusesCatalogID bool
 	// These concern FindPageFromTable. With advancesTokens, a read token is that of the partition's next write.
 	omitsSecondBarrier, forgetsRejections, advancesTokens bool
-	// lacksTable is no defect: the table has been removed since the router's last search.
-	lacksTable bool
+	// These make the home partition agree with any guess of the principals, or of the generation.
+	echoesPrincipals, acceptsAnyGeneration bool
+	// guesses is no defect. It lets the router guess, which multiplies the executions by 15.
+	guesses bool
 }
 
 // modelCluster implements coordinator.Cluster. Writes commit during each round, and each answer is from any state that its
@@ -170,6 +172,10 @@ func (c *modelCluster) Score(request *pb.ScoreRequest) (answers []*pb.SearchResp
 	}
 	c.scoredGenerationID = request.Search.GenerationId
 	for _, read := range request.Partitions {
+		if request.IsGuess && read.PartitionId == homeID {
+			answers = append(answers, c.scoreHome(request))
+			continue
+		}
 		id, state := read.PartitionId, c.readReplica(read, c.omitsScoringBarrier && read.PartitionId == homeID || c.omitsSecondBarrier && request.Sample != nil)
 		answer := &pb.SearchResponse{Range: state.getRange(id).Encode(), Timestamp: state.positions[id], GenerationId: c.scoredGenerationID, CatalogId: c.catalogID}
 		answer.Timestamp += uint64(convertToBit(c.advancesTokens))
@@ -197,6 +203,9 @@ func (c *modelCluster) Score(request *pb.ScoreRequest) (answers []*pb.SearchResp
 			answer.Total, answer.CountTimestamp = uint64(version), writeTimestamp
 		default:
 			answer.Hits = []*pb.Hit{{Version: version, WriteTimestamp: writeTimestamp}}
+			if request.Sample != nil {
+				answer.Hits[0].Text = &pb.HitText{}
+			}
 		}
 	}
 	return answers, nil
@@ -214,11 +223,16 @@ func (c *modelCluster) wasReadable(state *instant, groups int) bool {
 
 func (c *modelCluster) scoreHome(request *pb.ScoreRequest) *pb.SearchResponse {
 	state := c.readReplica(request.Partitions[0], c.omitsFirstBarrier)
-	if c.lacksTable {
+	isWrongGeneration := request.IsGuess && request.Search.After == nil && request.Search.GenerationId != state.generationID
+	if isWrongGeneration && !c.acceptsAnyGeneration {
 		return &pb.SearchResponse{}
 	}
+	principals := state.getPrincipals()
+	if request.IsGuess && c.echoesPrincipals {
+		principals.Names = request.Principals.Names
+	}
 	return &pb.SearchResponse{
-		Range: state.getRange(homeID).Encode(), Timestamp: state.positions[homeID], CatalogId: c.catalogID, Principals: state.getPrincipals(),
+		Range: state.getRange(homeID).Encode(), Timestamp: state.positions[homeID], CatalogId: c.catalogID, Principals: principals,
 		GenerationId: cmp.Or(request.Search.GenerationId, state.generationID), Statistics: &pb.Statistics{TableId: 1},
 	}
 }

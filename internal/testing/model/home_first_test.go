@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,17 +11,36 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/router/coordinator"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
+
+// modelGuesser guesses nothing, or any memberships with the generation of the router's map.
+type modelGuesser struct {
+	*modelCluster
+	generationID uint64
+}
+
+func (g modelGuesser) GuessSearch(query *pb.SearchRequest) (*pb.SearchRequest, *pb.Principals) {
+	choice := g.choose(5)
+	if choice == 0 {
+		return nil, nil
+	}
+	g.logStep(fmt.Sprintf("The router guesses the groups %02b", choice-1))
+	query = query.CloneVT()
+	query.GenerationId, query.Statistics = cmp.Or(query.GenerationId, g.generationID), &pb.Statistics{TableId: 1}
+	return query, (&instant{userGroups: choice - 1}).getPrincipals()
+}
+
+func (modelGuesser) GetTimestamp() uint64                { return 0 }
+func (modelGuesser) RecordHomeAnswer(*pb.SearchResponse) {}
 
 // searchWithMemory is one attempt of a router whose map and configuration are those of known.
 func (c *modelCluster) searchWithMemory(memory *coordinator.Memory, known *instant, query *pb.SearchRequest) (*pb.SearchResponse, error) {
-	page, err := coordinator.NewSearch(c, known.listPartitions(), query).FindPageFromTable(memory, known.generationID)
-	if page != nil || err != nil {
-		return page, err
-	}
 	search := coordinator.NewSearch(c, known.listPartitions(), query)
-	defer search.RecordAnswers(memory)
-	return search.FindPage(known.generationID)
+	if c.guesses {
+		search.Guesser = modelGuesser{c, known.generationID}
+	}
+	return search.FindPageFromTable(memory, known.generationID)
 }
 
 // fillMemory returns the memory of a router whose earlier searches have seen state.
@@ -28,9 +48,12 @@ func fillMemory(t *testing.T, defects replicaDefects, state instant, catalogID u
 	memory := &coordinator.Memory{}
 	c := &modelCluster{choices: &choices{}, history: []instant{state}, catalogID: catalogID, hasTable: true}
 	c.advancesTokens = defects.advancesTokens
-	for range 2 {
-		_, err := c.searchWithMemory(memory, &state, &pb.SearchRequest{User: "u", Limit: 2})
-		require.NoError(t, err)
+	query := &pb.SearchRequest{User: "u", Limit: 2}
+	first := coordinator.NewSearch(c, state.listPartitions(), query)
+	_, err := first.FindPage(state.generationID)
+	first.RecordAnswers(memory)
+	if page, laterErr := c.searchWithMemory(memory, &state, query); page == nil || err != nil {
+		t.Fatal("the earlier searches have no page:", err, laterErr)
 	}
 	return memory
 }
@@ -52,9 +75,11 @@ func runHomeFirst(t *testing.T, defects replicaDefects, query *pb.SearchRequest,
 	c.logStep(fmt.Sprintf("The router has seen the positions %v", known.positions[1:]))
 	for memory := fillMemory(t, defects, known, catalogID); ; known = *c.getNewest() {
 		page, err := c.searchWithMemory(memory, &known, query)
-		if err == nil {
+		if page == nil && err == nil {
+			return "" // A new search follows, as in runCoordinator.
+		} else if err == nil {
 			return c.checkPage(page, query, c.history[start:])
-		} else if defects != (replicaDefects{}) && known.isSplit {
+		} else if defects != (replicaDefects{guesses: defects.guesses}) && known.isSplit {
 			return ""
 		} else if !apierror.HasCode(err, apierror.WrongRange) || known.isSplit {
 			t.Fatal(err)
@@ -63,32 +88,34 @@ func runHomeFirst(t *testing.T, defects replicaDefects, query *pb.SearchRequest,
 }
 
 func TestHomeFirstKeepsEveryProperty(t *testing.T) {
-	for name, test := range map[string]struct {
-		query      *pb.SearchRequest
-		lacksTable bool
-	}{
-		"first page":    {&pb.SearchRequest{User: "u", Limit: 2}, false},
-		"removed table": {&pb.SearchRequest{User: "u", Limit: 2}, true},
-		"cursor":        {&pb.SearchRequest{User: "u", Limit: 2, GenerationId: 1, Statistics: &pb.Statistics{TableId: 1}, After: &pb.SearchAfter{}}, false},
+	for name, query := range map[string]*pb.SearchRequest{
+		"first page": {User: "u", Limit: 2},
+		"cursor":     {User: "u", Limit: 2, GenerationId: 1, Statistics: &pb.Statistics{TableId: 1}, After: &pb.SearchAfter{}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			if violation := exploreExecutions(t, runHomeFirst, replicaDefects{lacksTable: test.lacksTable}, test.query); violation != "" {
-				t.Errorf("violated: %s", violation)
-			}
-		})
+		for _, guesses := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, guesses=%t", name, guesses), func(t *testing.T) {
+				if t.Parallel(); guesses {
+					testcluster.MarkLongTest(t)
+				}
+				if violation := exploreExecutions(t, runHomeFirst, replicaDefects{guesses: guesses}, query); violation != "" {
+					t.Errorf("violated: %s", violation)
+				}
+			})
+		}
 	}
 }
 
 func TestReplicaDefectViolatesAPropertyOfHomeFirst(t *testing.T) {
 	for defects, expected := range map[replicaDefects][]property{
-		{omitsFirstBarrier: true}:      {noLeak, freshIsComplete, noEarlierRoute},
-		{omitsSecondBarrier: true}:     {noLeak, freshIsComplete},
-		{omitsLastBarrier: true}:       {noLeak, freshIsComplete},
-		{reusesCatalogID: true}:        {noLeak, freshIsComplete},
-		{advancesTokens: true}:         {noLeak, freshIsComplete},
-		{forgetsWriteTimestamps: true}: {noLeak, freshIsComplete},
-		{forgetsRejections: true}:      {freshIsComplete},
+		{omitsFirstBarrier: true}:                   {noLeak, freshIsComplete, noEarlierRoute},
+		{omitsSecondBarrier: true}:                  {noLeak, freshIsComplete},
+		{omitsLastBarrier: true}:                    {noLeak, freshIsComplete},
+		{reusesCatalogID: true}:                     {noLeak, freshIsComplete},
+		{advancesTokens: true}:                      {noLeak, freshIsComplete},
+		{forgetsWriteTimestamps: true}:              {noLeak, freshIsComplete},
+		{echoesPrincipals: true, guesses: true}:     {noLeak, freshIsComplete},
+		{acceptsAnyGeneration: true, guesses: true}: {noEarlierRoute},
+		{forgetsRejections: true}:                   {freshIsComplete},
 	} {
 		t.Run(fmt.Sprintf("%+v", defects), func(t *testing.T) {
 			t.Parallel()
@@ -99,16 +126,22 @@ func TestReplicaDefectViolatesAPropertyOfHomeFirst(t *testing.T) {
 	}
 }
 
-func TestHomeFirstTakesTwoRoundsUnlessThePageDependsOnALaterWrite(t *testing.T) {
-	for writeIndex, expectedRoundCount := range map[int]int{0: 2, 2: 3, 4: 3, 5: 2} {
-		c := startModelCluster(replicaDefects{}, &choices{taken: []choice{{1, 2}}})
+func TestSearchTakesAFurtherRoundOnlyIfItDependsOnALaterWrite(t *testing.T) {
+	const noGuess, bothGroups, firstGroup = 0, 4, 2
+	const joinsSecondGroup, changesACL, put, deletion, cutover = 1, 2, 4, 5, 6
+	for _, test := range []struct{ guess, writeIndex, expectedRoundCount int }{
+		{noGuess, joinsSecondGroup, 2}, {noGuess, changesACL, 3}, {noGuess, put, 3}, {noGuess, deletion, 2}, {noGuess, cutover, 2},
+		{firstGroup, deletion, 1}, {firstGroup, put, 2}, {firstGroup, joinsSecondGroup, 2}, {bothGroups, joinsSecondGroup, 2}, {firstGroup, cutover, 3},
+	} {
+		c := startModelCluster(replicaDefects{guesses: true}, &choices{taken: []choice{{1, 2}, {0, 1}, {test.guess, 5}}})
 		c.hasTable, c.remainingWriteCount = true, 0
-		next := *c.getNewest()
-		memory := fillMemory(t, replicaDefects{}, next, 0)
-		writes[writeIndex].apply(&next)
+		known := *c.getNewest()
+		memory, next := fillMemory(t, replicaDefects{}, known, 0), known
+		writes[test.writeIndex].apply(&next)
 		c.history, c.roundCount = append(c.history, next), 0
-		_, err := c.searchWithMemory(memory, &next, &pb.SearchRequest{User: "u", Limit: 2})
+		page, err := c.searchWithMemory(memory, &known, &pb.SearchRequest{User: "u", Limit: 2})
 		require.NoError(t, err)
-		require.Equal(t, expectedRoundCount, c.roundCount, writes[writeIndex].name)
+		require.NotNil(t, page)
+		require.Equal(t, test.expectedRoundCount, c.roundCount, "%+v", test)
 	}
 }

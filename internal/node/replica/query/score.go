@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -22,48 +21,26 @@ const (
 	maxEarlyTextBytes = 16 << 10
 )
 
-// scoreHome is scorePartitions for a request without principals.
-func (c *call) scoreHome(request *pb.ScoreRequest, answers []*pb.SearchResponse) error {
-	if len(c.reads) != 1 || c.reads[0].MinTimestamp != 0 {
-		return apierror.New(apierror.InvalidRequest, "principals is unset with the partitions %v, expected one without min_timestamp", c.reads)
-	}
-	v := &c.views[0]
-	if err := v.checkKey(keyspace.GetHomeKey(c.request.Org)); err != nil {
-		return err
-	} else if c.request.Statistics == nil && v.findTable(c.request.Org) == nil {
-		answers[0] = &pb.SearchResponse{}
-		return nil
-	}
-	return c.scorePartitions(request, answers)
-}
-
 // scorePartitions sets answers, which is parallel to c.views.
 func (c *call) scorePartitions(request *pb.ScoreRequest, answers []*pb.SearchResponse) error {
 	encoded := c.encodeForCache(scoreCall, &pb.ScoreRequest{Search: c.request, Principals: request.Principals})
 	threshold := pageThreshold{limit: int(c.request.Limit), minScore: request.GetMinScore()}
 	var scoredCount atomic.Int64
 	return c.runTasks(func(w *worker, i int) (err error) {
-		v, answer := &c.views[i], &pb.SearchResponse{}
-		limits := rankLimits{threshold.getMinScore(), c.reads[i].MaxWriteTimestamp, int(request.MaxAttributeBytes)}
-		var current *pb.Principals
-		if c.reads[i].MinTimestamp == 0 && v.isHome(c.request.Org) {
-			if current, err = w.resolvePrincipals(v.Catalog, c.request.User); err != nil {
-				return err
-			}
+		v, limits := &c.views[i], rankLimits{threshold.getMinScore(), c.reads[i].MaxWriteTimestamp, int(request.MaxAttributeBytes)}
+		var answer *pb.SearchResponse
+		if request.Principals == nil || request.IsGuess && v.isHome(c.request.Org) {
+			answer, err = w.scoreHome(i, request, limits)
+		} else if answer, err = w.scorePartition(v, encoded, request.Principals, limits); err == nil && c.reads[i].MinTimestamp == 0 && v.isHome(c.request.Org) {
+			var current *pb.Principals
+			current, err = w.resolvePrincipals(v.Catalog, c.request.User)
+			answer.MembershipTimestamp = new(current.GetMembershipTimestamp())
 		}
-		err = c.fillCached(v.buildCacheKey(encoded, limits), v, answer, func() error {
-			return w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(cmp.Or(request.Principals, current)) }, limits, answer)
-		})
 		if err != nil {
 			return err
-		} else if request.Principals == nil {
-			answer.Principals, w.statistics = current, answer.Statistics
-		} else if current != nil {
-			answer.MembershipTimestamp = &current.MembershipTimestamp
 		}
-		answer.GenerationUuid, answer.CatalogId = v.generation.GetSettings().Uuid, w.catalogIDOffset+v.CatalogNumber
 		// The hits of two partitions can be in one group, and would then not fill the page.
-		if answers[i], answer.Timestamp = answer, uint64(v.Clock); request.MinScore != nil && c.request.GroupBy == "" {
+		if answers[i] = answer; request.MinScore != nil && c.request.GroupBy == "" {
 			threshold.addAnswer(answer)
 		}
 		if request.PagePartitionCount == 0 && request.Sample == nil || scoredCount.Add(1) < int64(len(answers)) {
@@ -71,6 +48,16 @@ func (c *call) scorePartitions(request *pb.ScoreRequest, answers []*pb.SearchRes
 		}
 		return w.addEarlyTexts(request, answers)
 	})
+}
+
+// scorePartition takes the value of cacheKey.request, which must determine principals.
+func (w *worker) scorePartition(v *view, encodedRequest string, principals *pb.Principals, limits rankLimits) (*pb.SearchResponse, error) {
+	answer := &pb.SearchResponse{}
+	err := w.fillCached(v.buildCacheKey(encodedRequest, limits), v, answer, func() error {
+		return w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(principals) }, limits, answer)
+	})
+	answer.GenerationUuid, answer.CatalogId, answer.Timestamp = v.generation.GetSettings().Uuid, w.catalogIDOffset+v.CatalogNumber, uint64(v.Clock)
+	return answer, err
 }
 
 // addEarlyTexts sets the texts of the hits that are probably on the page.

@@ -15,17 +15,14 @@ func (v *view) findTable(org string) *pb.StatisticsTable {
 }
 
 // findStatistics returns those of w.query in the organization's table, or else counts them in v. It also sets w.statistics.
-func (w *worker) findStatistics(v *view, lookup *search.Lookup) (statistics search.Statistics, err error) {
-	table := v.findTable(w.request.Org)
-	if table != nil {
-		statistics = search.LookUpStatistics(w.query.Plan, table)
-	} else if statistics, err = lookup.CollectStatistics(); err != nil {
-		return statistics, err
+func (w *worker) findStatistics(v *view, lookup *search.Lookup) (search.Statistics, error) {
+	if table := v.findTable(w.request.Org); table != nil {
+		w.statistics = search.EncodeTableStatistics(w.query.Plan, table, w.request.ListsTerms)
+	} else if counted, err := lookup.CollectStatistics(); err == nil {
+		w.statistics = counted.Encode()
+	} else {
+		return counted, err
 	}
-	w.statistics = statistics.Encode()
-	w.statistics.Expansion, w.statistics.TableId = w.query.GetExpansion(), table.GetId()
-	if table != nil && w.request.ListsTerms {
-		w.statistics.Terms = search.ListScoredTerms(w.query.Plan)
-	}
-	return statistics, nil
+	w.statistics.Expansion = w.query.GetExpansion()
+	return search.DecodeStatistics(w.statistics), nil
 }

@@ -41,6 +41,8 @@ type Replica interface {
 	PinState()
 	// UnpinState must precede any further read of the store's registers, or of the catalog outside a pinned view. It may be called concurrently.
 	UnpinState()
+	// ListMembershipChanges returns those of org, which must be split, after a position. It returns nil if they are unknown or over maxCount.
+	ListMembershipChanges(org string, after keyspace.Timestamp, maxCount int) *pb.MembershipList
 	// RecordSearch counts a search toward the partition's load.
 	RecordSearch(org string)
 }
