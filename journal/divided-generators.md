@@ -25,6 +25,7 @@ leaves the fastest recent round trip. A query's start gets the least offset and 
 | Measurement | Result |
 | --- | --- |
 | Growth of an interval, 3 generators on loopback and 4 busy cores | p50 0.3 ms, at most 0.6 |
+| The same on separate machines, whose plain round trip had a median of 4 to 13 ms | p50 1.7 ms, p99 3.6, at most 4.3 |
 | The same in a simulation with one-way delays of 0.2 ms plus an exponential 3 ms | p50 under 2 ms |
 | Planted defects that only the followers' queries could show: ignored removal of a member, older version applied, forgotten tombstone, ignored filter | All four found, and none without a defect (`TestQueriesOfFollowersShowDefectsInTheLargestOrganization`) |
 

@@ -6,7 +6,7 @@ and `standard` is the largest profile of full-length documents for one machine. 
 
     benchmarks/time_breakdown.py --profile standard --nodes 12 --warm-up 20s --serve 6s
 
-The commit is 6dcd72e0. Cells have three runs, or their range. No run had a violation or broke a guard. [The method](../benchmarks/README.md#where-the-time-goes) defines *finished*, to about 0.3 s.
+The commit is 6dcd72e0. Cells have three runs, or their range. No run had a violation or broke a guard. A node had *finished* when its files had 99% of their final size, to about 0.3 s. [`bench script`](../benchmarks/README.md#where-the-time-goes) has since replaced that script.
 
 | | Bulk load | Build under live load | Gate and cutover | Rollback |
 | --- | --- | --- | --- | --- |
