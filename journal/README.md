@@ -83,6 +83,7 @@ are those of the commit and machine that an entry describes.
 | [Slow clients](slow-clients.md) | How does a router keep stalled uploads and floods from locking others out? |
 | [Stalling machines](stalling-machines.md) | What sets the p99 while machines stall, and during a build? |
 | [Server choice](server-choice.md) | Which router and which replica get a search? |
+| [Load spreading](load-spreading.md) | How does a busy organization use all its replicas? |
 | [Slow routers](slow-routers.md) | How does a load balancer find a slow router? |
 | [Two rounds](two-rounds.md) | How few rounds can a split organization's search take? |
 | [Statistics table](statistics-table.md) | Where do a large organization's statistics come from? |

@@ -56,3 +56,5 @@ p99 of 2.6 s before and 3.4 s after, while the host stole three times the CPU ti
 - **A budget of one hedge in 10.** On that machine a query took 5.3 messages in one run and 6.8 in a more disturbed one. When every server stalls at random, hedges only add load. It is now one in 20.
 
 A canceled HTTP/1.1 request closes its connection. Accepting connections took 2.4% of a router's CPU time in one profile there.
+
+Routers now choose replicas [by load and round trips](load-spreading.md). The rules above remain for the client, which measures round trips in the same way.
