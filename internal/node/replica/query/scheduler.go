@@ -29,7 +29,7 @@ var errNoSlot = apierror.New(apierror.Overloaded, "the node has no capacity for 
 // has used the least, and within it to the search that has waited longest. Searches give their slots back after each time slice.
 //
 // Searches do not block, and Go polls the network only if a thread is idle, or after 10 ms. So a slice is surplus if its
-// organization, or all long searches, have three quarters of the threads without it. It starts only after a poll.
+// organization, or all long searches, have three quarters of the threads in slices that are not. It starts only after a poll.
 type scheduler struct {
 	coreCount int
 	isPaging  func() bool
@@ -42,6 +42,8 @@ type scheduler struct {
 	orgs                    map[string]*orgShare
 	waiting                 []*orgShare
 	runningCount, longCount int
+	// longSurplusCount is the surplus part of longCount.
+	longSurplusCount int
 	// virtualTime is the greatest usedTime with which an organization got a slot. A new one starts there, so idleness earns no credit.
 	virtualTime time.Duration
 	meter       balance.LoadMeter
@@ -53,16 +55,19 @@ type orgShare struct {
 	ticketCount, startedCount, runningCount int
 	// longTicketCount counts the tickets that have used longSearchTime.
 	longTicketCount int
-	waiters         []*ticket
+	// surplusCount is the surplus part of runningCount.
+	surplusCount int
+	waiters      []*ticket
 }
 
 // ticket is one goroutine's claim on a slot.
 type ticket struct {
-	scheduler                *scheduler
-	org                      *orgShare
-	usedTime                 time.Duration
-	creationTime, sliceStart time.Time
-	isStarted, isRunning     bool
+	scheduler *scheduler
+	org       *orgShare
+	usedTime  time.Duration
+	// sliceStart follows grantTime by the wait for a poll.
+	creationTime, grantTime, sliceStart time.Time
+	isStarted, isRunning                bool
 	// isLongSlice means that the running slice counts toward longCount.
 	isLongSlice, isSurplusSlice bool
 	// granted receives when a ticket that had to wait is running.
@@ -165,7 +170,8 @@ func (s *scheduler) grantSlotsLocked() {
 		if next == nil {
 			return
 		}
-		next.isSurplusSlice = next.org.runningCount >= shareCount || next.org.longTicketCount > 0 && s.longCount >= shareCount
+		next.isSurplusSlice = next.org.runningCount-next.org.surplusCount >= shareCount ||
+			next.org.longTicketCount > 0 && s.longCount-s.longSurplusCount >= shareCount
 		s.startSliceLocked(next)
 	}
 }
@@ -189,7 +195,8 @@ func (s *scheduler) startSliceLocked(t *ticket) {
 	// An organization that a limit has held back may be ahead of the others by one slice at most.
 	t.org.usedTime = max(t.org.usedTime, s.virtualTime-timeSlice)
 	s.virtualTime = max(s.virtualTime, t.org.usedTime)
-	t.isRunning, t.isLongSlice, t.sliceStart = true, t.org.longTicketCount > 0, time.Now()
+	t.isRunning, t.isLongSlice, t.grantTime = true, t.org.longTicketCount > 0, time.Now()
+	t.sliceStart = t.grantTime
 	if s.countRunningLocked(t, 1); t.granted != nil {
 		t.granted <- struct{}{}
 	}
@@ -199,7 +206,8 @@ func (s *scheduler) endSliceLocked(t *ticket) {
 	s.countRunningLocked(t, -1)
 	elapsed, wasLong := time.Since(t.sliceStart), t.isLong()
 	t.isRunning, t.usedTime, t.org.usedTime = false, t.usedTime+elapsed, t.org.usedTime+elapsed
-	s.meter.RecordRunTime(t.org.name, elapsed, t.sliceStart.Add(elapsed))
+	endTime := t.sliceStart.Add(elapsed)
+	s.meter.RecordRunTime(t.org.name, endTime.Sub(t.grantTime), endTime)
 	if t.isLong() && !wasLong {
 		t.org.longTicketCount++
 	}
@@ -209,6 +217,11 @@ func (s *scheduler) countRunningLocked(t *ticket, delta int) {
 	s.runningCount += delta
 	if t.org.runningCount += delta; t.isLongSlice {
 		s.longCount += delta
+	}
+	if t.isSurplusSlice {
+		if t.org.surplusCount += delta; t.isLongSlice {
+			s.longSurplusCount += delta
+		}
 	}
 }
 

@@ -153,3 +153,24 @@ func TestOneOrgUsesEveryIdleCoreAndLeavesASlot(t *testing.T) {
 		})
 	}
 }
+
+func TestOrgKeepsItsShareWhileNoThreadIsIdle(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		s := newTestScheduler()
+		s.waitForPoll = func() { time.Sleep(10 * time.Millisecond) }
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		var usedTime atomic.Int64
+		var clients sync.WaitGroup
+		for range 4 * testCoreCount {
+			clients.Go(func() {
+				for ctx.Err() == nil {
+					used, _ := runSearch(ctx, s, "hot", time.Millisecond)
+					usedTime.Add(int64(used))
+				}
+			})
+		}
+		clients.Wait()
+		require.GreaterOrEqual(t, time.Duration(usedTime.Load()), testCoreCount*time.Second*3/4)
+	})
+}
