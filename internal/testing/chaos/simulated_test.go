@@ -14,6 +14,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/node"
 	"github.com/genswitch/genswitch/internal/node/replica/query"
 	"github.com/genswitch/genswitch/internal/testing/simulator"
@@ -26,7 +27,18 @@ var (
 )
 
 // simulatedKinds adds the faults that need a simulated process.
-var simulatedKinds = append(slices.Clip(allKinds), &Kind{"slow_machine", 6, RiskAvailability, slowMachine})
+var simulatedKinds = append(slices.Clip(allKinds), &Kind{"slow_machine", 6, RiskAvailability, slowMachine}, &Kind{finalizationKindName, 3, RiskNone, finalizeUpgrade})
+
+// A run with a step of this kind starts at the previous cluster version.
+const finalizationKindName = "finalize_upgrade"
+
+// finalizeUpgrade is refused while another step has stopped a node.
+func finalizeUpgrade(j *injection) error {
+	return waitUntil(j.ctx, "the upgrade is finalized", func(ctx context.Context) error {
+		_, err := j.api.FinalizeUpgrade(ctx, uint32(version.Current.GetRange().Max))
+		return err
+	})
+}
 
 func slowMachine(j *injection) error {
 	target, factor := drawElement(j.random, slices.Concat(j.cluster.Nodes, j.cluster.Routers)), drawElement(j.random, []int{10, 30, 100, 300})
@@ -45,7 +57,7 @@ func getSimulatedConfig() Config {
 
 func startSimulatedCluster(ctx context.Context, s Schedule, layout clusterLayout) (*cluster, error) {
 	started, err := simulator.StartCluster(ctx, simulator.Config{
-		Directory: layout.directory, NodeCount: s.NodeCount, SpareNodeCount: 1,
+		Directory: layout.directory, NodeCount: s.NodeCount, SpareNodeCount: 1, StartsAtPreviousVersion: s.hasKind(finalizationKindName),
 		Node: node.Config{
 			LogRetentionBytes: int64(layout.logRetentionMiB) << 20, AuditInterval: layout.auditInterval, ResultCacheBytes: query.DefaultCacheBytes,
 			MinTableDocumentCount: int64(layout.tableDocumentCount),

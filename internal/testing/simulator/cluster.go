@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/node"
 	"github.com/genswitch/genswitch/internal/router"
 )
@@ -26,6 +27,8 @@ type Config struct {
 	// StartCluster sets the addresses, the directories, the credentials and the logger in copies of Node and Layout.
 	Node   node.Config
 	Layout node.InitializeConfig
+	// StartsAtPreviousVersion leaves the cluster as an upgrade does before its finalization.
+	StartsAtPreviousVersion bool
 	// OnExit is called when a process exits without Kill or Terminate.
 	OnExit func(*Process, error)
 }
@@ -52,6 +55,9 @@ func StartCluster(ctx context.Context, config Config) (*Cluster, error) {
 	for index := range routerCount {
 		c.Routers = append(c.Routers, c.defineRouter(index+1))
 	}
+	if current := version.Current; config.StartsAtPreviousVersion {
+		c.config.Node.Versions = &version.Support{Min: current.Min, History: current.History[:len(current.History)-1]}
+	}
 	credentials, err := c.loadCredentials()
 	for _, p := range c.Nodes {
 		err = errors.Join(err, p.Restart())
@@ -66,6 +72,11 @@ func StartCluster(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	err = credentials.RecordClusterID(result.ClusterID)
+	if c.config.Node.Versions = config.Node.Versions; config.StartsAtPreviousVersion {
+		for _, p := range c.Nodes {
+			err = errors.Join(err, p.Terminate(), p.Restart())
+		}
+	}
 	for _, p := range c.Routers {
 		err = errors.Join(err, p.Restart())
 	}

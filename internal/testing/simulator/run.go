@@ -1,7 +1,7 @@
 // Package simulator runs real nodes and routers in one process, with virtual time and an order of goroutines that a seed
 // determines. It needs a patched standard library, which checks/simulate supplies. docs/development/simulator.md describes it.
 //
-// Only one goroutine runs at a time, until it blocks, so this package needs no locks.
+// Only one goroutine runs at a time, until it blocks or takes a mutex, so this package needs no locks.
 package simulator
 
 import (

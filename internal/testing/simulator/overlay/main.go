@@ -45,9 +45,9 @@ func drawFromSeed(path string) patch {
 
 var patches = []patch{
 	// Goroutines and timers belong to a process, whose queue replaces the scheduler's.
-	insertAfter("runtime/runtime2.go", "bubble  *synctestBubble", "process *SimulatedProcess\nnextInProcess guintptr"),
+	insertAfter("runtime/runtime2.go", "bubble  *synctestBubble", "process *SimulatedProcess\nnextInProcess guintptr\nheldLockCount int"),
 	insertAfter("runtime/proc.go", "newg.bubble = callergp.bubble", "newg.process = callergp.process"),
-	insertAfter("runtime/proc.go", "\tgp.bubble = nil", "gp.process = nil"),
+	insertAfter("runtime/proc.go", "\tgp.bubble = nil", "gp.process, gp.heldLockCount = nil, 0"),
 	insertAfter("runtime/proc.go", "func ready(gp *g, traceskip int, next bool) {", "if deferToProcess(gp) { return }"),
 	insertBefore("runtime/proc.go", "newg := newproc1(fn, gp, pc, false, waitReasonZero)", "if gp.isSimulated() { startSimulatedGoroutine(fn, gp, pc); return }"),
 	// The runtime's own calls of Gosched depend on real time, so they end no step.
@@ -63,6 +63,16 @@ var patches = []patch{
 	insertAfter("runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{",
 		"waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true, waitReasonSyncWaitGroupWait: true,\n"+
 			"waitReasonChanReceive: true, waitReasonChanSend: true, waitReasonSelect: true,"),
+	// A goroutine can be preempted before it takes a lock. That of a logger is exempt, so that a log line changes no order.
+	insertAfter("sync/mutex.go", "import (", `"runtime"`),
+	insertAfter("sync/mutex.go", "func (m *Mutex) Lock() {", "runtime.PreemptBeforeLock()\nm.LockWithoutPreemption()\n}\nfunc (m *Mutex) LockWithoutPreemption() {\nruntime.CountLocks(1)"),
+	{"sync/mutex.go", "return m.mu.TryLock()", "isLocked := m.mu.TryLock()\nif isLocked { runtime.CountLocks(1) }\nreturn isLocked"},
+	insertAfter("sync/mutex.go", "func (m *Mutex) Unlock() {", "runtime.CountLocks(-1)"),
+	insertAfter("sync/rwmutex.go", "import (", `"runtime"`),
+	insertAfter("sync/rwmutex.go", "func (rw *RWMutex) RLock() {", "runtime.PreemptBeforeLock()\nruntime.CountLocks(1)"),
+	insertAfter("sync/rwmutex.go", "if rw.readerCount.CompareAndSwap(c, c+1) {", "runtime.CountLocks(1)"),
+	insertAfter("sync/rwmutex.go", "func (rw *RWMutex) RUnlock() {", "runtime.CountLocks(-1)"),
+	{"log/slog/handler.go", "h.mu.Lock()", "h.mu.LockWithoutPreemption()"},
 	// A cleanup runs outside the simulation, at any time. A step waits for one that holds its mutex, such as that of unix.Mmap.
 	insertAfter("runtime/sema.go", "func internal_sync_runtime_SemacquireMutex(addr *uint32, lifo bool, skipframes int) {",
 		"for getg().isSimulated() && gcCleanups.running.Load() > 0 { mcall(gosched_m) }"),
@@ -84,7 +94,9 @@ var patches = []patch{
 		`if containsAddress(typ.Key) { fatal("a map whose keys have addresses has outgrown one table") }`),
 
 	// The real machine is hidden.
-	insertAfter("runtime/debug.go", "func GOMAXPROCS(n int) int {", "if simulation.coreCount > 0 { return simulation.coreCount }"),
+	insertAfter("runtime/debug.go", "func GOMAXPROCS(n int) int {", `if simulation.coreCount > 0 { return simulation.coreCount }
+		// A semaphore in a package variable is shared by all processes, and a killed one keeps its slots.
+		if gogetenv("GENSWITCH_SIMULATION") != "" { return 256 }`),
 	insertAfter("runtime/metrics/sample.go", "runtime_readMetrics(unsafe.Pointer(&m[0]), len(m), cap(m))", "for i := range m { m[i].Value.scalar = 0 }"),
 	insertAfter("os/file_unix.go", "func openFileNolog(name string, flag int, perm FileMode) (*File, error) {",
 		`if (stringslite.HasPrefix(name, "/proc/") && !stringslite.HasPrefix(name, "/proc/self/cwd") || stringslite.HasPrefix(name, "/sys/")) && runtime.GetSimulatedProcess() != nil {

@@ -23,13 +23,21 @@ type SimulatedProcess struct {
 	head, tail guintptr
 }
 
-// maxOvertakenCount bounds how many waiting goroutines of its process a goroutine overtakes.
-const maxOvertakenCount = 8
+const (
+	// maxOvertakenCount bounds how many waiting goroutines of its process a goroutine overtakes.
+	maxOvertakenCount = 8
+	// Each of a step's first preemptionInterval locks is preempted with the probability 1/preemptionInterval, and at most one.
+	preemptionInterval = 32
+	// One in longPreemptionInterval preemptions lasts up to maxPreemptionNanoseconds, as when the kernel takes a thread's core.
+	longPreemptionInterval, maxPreemptionNanoseconds = 32, 3_000_000
+)
 
 var simulation struct {
 	randomState, stepCount uint64
 	coreCount              int
 	processes              []*SimulatedProcess
+	// locksUntilPreemption counts down during a step.
+	locksUntilPreemption int
 	// chosen is the goroutine that runNextStep passes to ready.
 	chosen guintptr
 }
@@ -130,6 +138,24 @@ func yieldStep() {
 	gopark(func(gp *g, _ unsafe.Pointer) bool { return deferToProcess(gp) }, nil, waitReasonSleep, traceBlockSleep, 1)
 }
 
+// CountLocks adds delta to the number of mutexes that the calling goroutine holds.
+func CountLocks(delta int) { getg().heldLockCount += delta }
+
+// PreemptBeforeLock can end the step of a goroutine that holds no mutex. A kill would keep one that all processes share locked.
+func PreemptBeforeLock() {
+	if gp := getg(); !gp.isSimulated() || gp.heldLockCount != 0 || gp.m.locks != 0 {
+		return
+	}
+	if simulation.locksUntilPreemption--; simulation.locksUntilPreemption != 0 {
+		return
+	}
+	if drawSimulatedRandom()%longPreemptionInterval == 0 {
+		timeSleep(1 + int64(drawSimulatedRandom()%maxPreemptionNanoseconds))
+	} else {
+		yieldStep()
+	}
+}
+
 func (p *SimulatedProcess) hasWork() bool { return p.head != 0 && !p.IsPaused }
 
 // runNextStep makes one goroutine runnable, if an idle core has any.
@@ -162,6 +188,7 @@ func runNextStep(now int64) {
 	}
 	chosen.idleTime = now + chosen.StepNanoseconds
 	simulation.stepCount++
+	simulation.locksUntilPreemption = 1 + int(drawSimulatedRandom()%preemptionInterval)
 	if debug.scheddetail > 0 {
 		println("step", simulation.stepCount, "at", now, "with state", hex(simulation.randomState), "runs", funcname(findfunc(gp.startpc)), "from", funcname(findfunc(gp.gopc)))
 	}
