@@ -172,6 +172,7 @@ are those of the commit and machine that an entry describes.
 | [Copyset exchanges](copyset-exchanges.md) | Why do an upgraded cluster's replicas stay outside copysets? |
 | [File modes of a repository](repository-file-mode.md) | Why can only one user read a directory repository? |
 | [Limits of recoveries](recovery-limits.md) | Which defects of recoveries, tokens and the audit log stay, and why? |
+| [Deleting cluster version 1](version-1-deletion.md) | How does the data of earlier releases open without their behavior? |
 
 ## Testing and reviews
 
@@ -179,6 +180,7 @@ are those of the commit and machine that an entry describes.
 | --- | --- |
 | [History checker](history-checker.md) | How is a record of requests checked against the promises? |
 | [Chaos](chaos.md) | Which bugs did seeded faults find? |
+| [The simulator](simulator.md) | How do real nodes run in virtual time, and why did seeds not repeat? |
 | [Open bugs](open-bugs.md) | Which bugs stay open: tried and failed, unfixable, or not reached? |
 | [Steal time](steal-time.md) | Why did CI fail on a commit that had passed? |
 | [Intermittent tests](intermittent-tests.md) | Why did tests fail at times, and which run on a fake clock? |
