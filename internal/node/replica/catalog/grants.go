@@ -3,6 +3,7 @@ package catalog
 import (
 	"math"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/genswitch/genswitch/internal/base/grant"
@@ -190,6 +191,14 @@ func (l *grantLists) getList(id principalID) []uint32 {
 	return l.ordinals[l.starts[id]:l.starts[id+1]]
 }
 
+func (l *grantLists) hasGrant(id principalID, ordinal Ordinal) bool {
+	if bitmap := l.common[id]; bitmap != nil {
+		return int(ordinal/64) < len(bitmap.words) && bitmap.words[ordinal/64]>>(ordinal%64)&1 != 0
+	}
+	_, isListed := slices.BinarySearch(l.getList(id), uint32(ordinal))
+	return isListed
+}
+
 // GetGrants implements grant.Source.
 func (m *Matcher) GetGrants() *grant.Snapshot {
 	v, ids := m.view, m.subject.ids
@@ -219,11 +228,12 @@ func (m *Matcher) GetGrants() *grant.Snapshot {
 			m.grants.Ordinals = append(m.grants.Ordinals, set.Ordinals...)
 		}
 	}
-	m.rejectionTimestamp = max(m.rejectionTimestamp, lists.revision, lastRelease)
+	m.grantsTimestamp = max(m.grantsTimestamp, lists.revision, lastRelease)
 	return &m.grants
 }
 
 // CanRead reports whether a document has ordinal, and the user may read it.
 func (m *Matcher) CanRead(ordinal uint32) bool {
-	return m.passesACL(m.view.documents.getSlot(ordinal))
+	id, encoded := m.view.documents.getSlot(ordinal)
+	return m.passesACL(Ordinal(ordinal), id, encoded)
 }

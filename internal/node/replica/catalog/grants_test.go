@@ -90,12 +90,15 @@ func TestNoDocumentIsMissedThatLostItsReaderAfterTheRejectionTimestamp(t *testin
 			view := documents.GetView(org)
 			for _, name := range []string{cmp.Or(user, next), fmt.Sprint("user:u", random.IntN(readerCount))} {
 				matcher := view.NewMatcher(view.NewSubject(&pb.Principals{Names: []string{name}}), nil)
-				grants := matcher.GetGrants()
-				if grants == nil {
-					continue
-				}
-				for _, ordinal := range catalog.ListGranted(grants) {
-					matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(ordinal+1))
+				// Every other search uses no mask, and so asks about the document that was just written.
+				if timestamp%2 == 0 || matcher.GetGrants() == nil {
+					for ordinal, entry := range view.GetEntries() {
+						matcher.Accept(ordinal, entry.TextTimestamp)
+					}
+				} else {
+					for _, ordinal := range catalog.ListGranted(matcher.GetGrants()) {
+						matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(ordinal+1))
+					}
 				}
 				if reported := matcher.GetRejectionTimestamp(); reported < lossTimestamps[name] {
 					t.Fatalf("timestamp=%d: the rejection timestamp of %s is %d, expected at least %d", timestamp, name, reported, lossTimestamps[name])
@@ -105,7 +108,7 @@ func TestNoDocumentIsMissedThatLostItsReaderAfterTheRejectionTimestamp(t *testin
 			}
 			synctest.Wait()
 		}
-		if olderCount < 3000 {
+		if olderCount < 4000 {
 			t.Errorf("%d rejection timestamps precede the last 20 writes, expected those of most other users", olderCount)
 		}
 	})

@@ -13,8 +13,9 @@ type Matcher struct {
 	subject *Subject
 	filter  *attribute.PackedFilter
 	grants  grant.Snapshot
-	// rejectionTimestamp is at or after the revision of grants, and the last write to each document whose ACL has rejected the subject.
-	rejectionTimestamp keyspace.Timestamp
+	// grantsTimestamp is the position from which grants names every document that the subject could read, or 0 without grants.
+	grantsTimestamp keyspace.Timestamp
+	rejections      rejectionList
 }
 
 // NewMatcher returns the matcher for subject and filter, which may be nil.
@@ -35,20 +36,5 @@ func (m *Matcher) Accept(ordinal Ordinal, textTimestamp keyspace.Timestamp) bool
 	id, encoded := m.view.documents.getSlot(uint32(ordinal))
 	// Most proposals are among the grants, so the filter rejects more of them than the ACL.
 	return id.getTextTimestamp() == textTimestamp && len(encoded) > 0 &&
-		(m.filter == nil || m.filter.Matches(payload(encoded).getPackedAttributes())) && m.passesACL(id, encoded)
-}
-
-func (m *Matcher) passesACL(id identity, encoded payload) bool {
-	isPassed := m.subject.passesACL(encoded)
-	if !isPassed {
-		m.rejectionTimestamp = max(m.rejectionTimestamp, decodeEntry(id, encoded).WriteTimestamp)
-	}
-	return isPassed
-}
-
-// GetRejectionTimestamp returns a position after which no ACL write has kept a document from a search that skips only those outside
-// GetGrants, and asks m about the others. The grants still name each document that the subject could read at that position or later.
-// The subject must be from NewSubject.
-func (m *Matcher) GetRejectionTimestamp() keyspace.Timestamp {
-	return min(m.rejectionTimestamp, m.view.ACLRevision)
+		(m.filter == nil || m.filter.Matches(payload(encoded).getPackedAttributes())) && m.passesACL(ordinal, id, encoded)
 }

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"hash/maphash"
+	"maps"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 )
@@ -17,10 +19,11 @@ type nameReleases struct {
 }
 
 func (r *nameReleases) recordRelease(name []byte, timestamp keyspace.Timestamp) {
+	// A floor at the present would be after every router's token.
 	if len(r.byHash) >= maxRecordedReleases {
-		r.byHash, r.floor = nil, timestamp
-	}
-	if r.byHash == nil {
+		r.floor = slices.Sorted(maps.Values(r.byHash))[maxRecordedReleases/2-1]
+		maps.DeleteFunc(r.byHash, func(_ uint64, released keyspace.Timestamp) bool { return released <= r.floor })
+	} else if r.byHash == nil {
 		r.byHash = map[uint64]keyspace.Timestamp{}
 	}
 	r.byHash[maphash.Bytes(hashSeed, name)] = timestamp

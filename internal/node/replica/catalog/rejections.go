@@ -1,0 +1,78 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+)
+
+// A search looks up the maxCheckedRejections most recently written of its rejected documents in the grants.
+const maxCheckedRejections = 32
+
+// rejection is a document whose ACL has rejected a subject.
+type rejection struct {
+	writeTimestamp keyspace.Timestamp
+	ordinal        Ordinal
+}
+
+// rejectionList has all rejections of a search that were written after floor.
+type rejectionList struct {
+	recent []rejection
+	floor  keyspace.Timestamp
+}
+
+// keepMostRecent sorts l.recent from the latest write, and truncates it.
+func (l *rejectionList) keepMostRecent() {
+	slices.SortFunc(l.recent, func(a, b rejection) int { return cmp.Compare(b.writeTimestamp, a.writeTimestamp) })
+	if l.recent = slices.Compact(l.recent); len(l.recent) > maxCheckedRejections {
+		l.recent, l.floor = l.recent[:maxCheckedRejections], l.recent[maxCheckedRejections].writeTimestamp
+	}
+}
+
+func (m *Matcher) passesACL(ordinal Ordinal, id identity, encoded payload) bool {
+	isPassed := m.subject.passesACL(encoded)
+	if isPassed || m.subject.names == nil {
+		return isPassed
+	}
+	if l, written := &m.rejections, decodeEntry(id, encoded).WriteTimestamp; written > l.floor {
+		if l.recent = append(l.recent, rejection{written, ordinal}); len(l.recent) >= 2*maxCheckedRejections {
+			l.keepMostRecent()
+		}
+	}
+	return false
+}
+
+// GetRejectionTimestamp returns a position after which no ACL write has kept a document from a search that skips only those outside
+// GetGrants, and asks m about the others. The grants still name each document that the subject could read at that position or later.
+func (m *Matcher) GetRejectionTimestamp() keyspace.Timestamp {
+	if m.subject.names == nil {
+		return m.view.ACLRevision
+	}
+	return min(max(m.grantsTimestamp, m.findLastLoss()), m.view.ACLRevision)
+}
+
+// findLastLoss returns a position at or after the last write to each rejected document that the subject could read since then.
+// Most rejected documents were never readable: the newest segments are too small for masks.
+func (m *Matcher) findLastLoss() keyspace.Timestamp {
+	l, v := &m.rejections, m.view
+	if l.keepMostRecent(); len(l.recent) == 0 {
+		return 0
+	} else if v.Size.DocumentCount < minIndexedDocuments {
+		return l.recent[0].writeTimestamp
+	}
+	lists, recentGrants, lastRelease := v.org.getGrants(m.subject, nil)
+	if lists == nil {
+		return l.recent[0].writeTimestamp
+	}
+	timestamp := max(l.floor, lists.revision, lastRelease)
+	for _, rejected := range l.recent {
+		if rejected.writeTimestamp <= timestamp {
+			break
+		} else if slices.ContainsFunc(m.subject.ids, func(id principalID) bool { return lists.hasGrant(id, rejected.ordinal) }) ||
+			slices.ContainsFunc(recentGrants, func(ordinals []uint32) bool { return slices.Contains(ordinals, uint32(rejected.ordinal)) }) {
+			return rejected.writeTimestamp
+		}
+	}
+	return min(timestamp, l.recent[0].writeTimestamp)
+}
