@@ -23,6 +23,7 @@ const (
 	AcknowledgeRouteEarly Bug = "acknowledge-route-early"
 	DelayRollback         Bug = "delay-rollback"
 	SkipSelfAudit         Bug = "skip-self-audit"
+	TrustGuessedUser      Bug = "trust-guessed-user"
 	ScoreIndexedView      Bug = "score-indexed-view"
 )
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -36,8 +37,8 @@ func (s *Search) scoreWithGuess(homeTokens *replicaTokens) (home *pb.SearchRespo
 		return nil, false, err
 	}
 	// Later memberships could meet an ACL that had been replaced before them.
-	if current := home.Principals; current.MembershipTimestamp > homeTokens.getTimestamp(home.CatalogId) ||
-		!slices.Equal(current.Names, principals.Names) || !slices.Equal(current.DenyOnlyNames, principals.DenyOnlyNames) {
+	if current := home.Principals; (current.MembershipTimestamp > homeTokens.getTimestamp(home.CatalogId) ||
+		!slices.Equal(current.Names, principals.Names) || !slices.Equal(current.DenyOnlyNames, principals.DenyOnlyNames)) && !fault.IsInjected(fault.TrustGuessedUser) {
 		return home, false, nil
 	}
 	s.ExtraRound = NoExtraRound

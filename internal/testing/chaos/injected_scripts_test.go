@@ -9,7 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/testing/history"
 	"github.com/genswitch/genswitch/internal/testing/workload"
@@ -251,4 +254,35 @@ func (s *defectScript) waitUntilNoReplicaIsLate() error {
 		}
 		return err
 	})
+}
+
+// searchOtherPartitionAfterRemoval searches a document outside the home partition, through routers that have a copy of the earlier memberships.
+func searchOtherPartitionAfterRemoval(s *defectScript) error {
+	source := s.workload.GetSource()
+	org, lastOffset, lastKey := source.GetOrgs()[largestOrgIndex], 0, keyspace.Key{}
+	for offset := range org.DocumentCount {
+		put := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_PUT, Org: org.Name, Id: source.GetID(org.FirstDocument + offset)}
+		if key := keyspace.GetOperationKey(put); key.DocumentHash > lastKey.DocumentHash {
+			lastOffset, lastKey = offset, key
+		}
+	}
+	s.document = s.workload.SelectDocument(largestOrgIndex, lastOffset)
+	return runInOrder(s.injectBugs, func() error { return s.searchUntilEveryRouterGuesses(org.Name) }, s.newWriteStep(s.document.NewReaderRemoval()), s.newSearchStep(nil))
+}
+
+func (s *defectScript) searchUntilEveryRouterGuesses(org string) error {
+	for _, url := range s.cluster.GetRouterURLs() {
+		router := client.New([]string{url}, s.cluster.Token)
+		defer router.Close()
+		if err := waitUntil(s.ctx, url+" searches in one round", func(ctx context.Context) error {
+			response, err := router.Search(ctx, org, client.SearchRequest{Query: "absentword", User: history.GetAdminName(0), Profile: true})
+			if err == nil && (response.Profile.Statistics == nil || len(response.Profile.Rounds) != 1) {
+				return fmt.Errorf("the profile is %+v", *response.Profile)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

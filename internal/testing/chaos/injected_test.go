@@ -40,6 +40,7 @@ var injectedDefects = []injectedDefect{
 	{[]fault.Bug{fault.IgnoreCatalogACLs}, searchAfterRevocation, []history.Rule{history.RuleNoLeak}},
 	{[]fault.Bug{fault.SkipGate, fault.OmitDocuments}, searchAllAfterCutover, []history.Rule{history.RuleGate}},
 	{[]fault.Bug{fault.SkipSelfAudit}, searchReplicaThatMissedTheGate, []history.Rule{history.RuleGate}},
+	{[]fault.Bug{fault.TrustGuessedUser}, searchOtherPartitionAfterRemoval, []history.Rule{history.RuleNoLeak}},
 }
 
 // runScript fails the test unless script reaches its end, and no process fails.
@@ -63,14 +64,22 @@ func runScript(t *testing.T, config Config, script func(*defectScript) error, bu
 
 func (d injectedDefect) getName() string { return string(d.bugs[len(d.bugs)-1]) }
 
+// adaptConfig gives tables of statistics to a defect of their read protocol.
+func (d injectedDefect) adaptConfig(config Config) Config {
+	if slices.Contains(d.bugs, fault.TrustGuessedUser) {
+		config.TableDocumentCount = 20
+	}
+	return config
+}
+
 func (d injectedDefect) checkControl(t *testing.T, config Config) {
-	if control := runScript(t, config, d.script, nil); !control.IsPassed() {
+	if control := runScript(t, d.adaptConfig(config), d.script, nil); !control.IsPassed() {
 		t.Errorf("without the defect: %s", control.FormatText())
 	}
 }
 
 func (d injectedDefect) checkDetection(t *testing.T, config Config) *Result {
-	result := runScript(t, config, d.script, d.bugs)
+	result := runScript(t, d.adaptConfig(config), d.script, d.bugs)
 	for _, rule := range d.expectedRules {
 		if result.Report.GetRule(rule).ViolationCount == 0 {
 			t.Errorf("expected a violation of %s:\n%s", rule, result.FormatText())
