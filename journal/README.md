@@ -183,6 +183,8 @@ are those of the commit and machine that an entry describes.
 | [The simulator](simulator.md) | How do real nodes run in virtual time, and why did seeds not repeat? |
 | [Open bugs](open-bugs.md) | Which bugs stay open: tried and failed, unfixable, or not reached? |
 | [Steal time](steal-time.md) | Why did CI fail on a commit that had passed? |
+| [The duration of CI](ci-duration.md) | How does CI fit in 15 minutes, without depending on the machine's speed? |
+| [The Raft adapter](raft-adapter.md) | Where do the forged Raft messages live? |
 | [Intermittent tests](intermittent-tests.md) | Why did tests fail at times, and which run on a fake clock? |
 | [The duration of the tests](test-duration.md) | Where does their time go, and which run only in CI? |
 | [Intermittent tests of consensus](intermittent-consensus-tests.md) | Why did tests of the node and the change log fail at times? |

@@ -25,3 +25,5 @@ Wrong guesses: slow first touches of a restored machine's memory (1.1 GB/s in on
   Two of them compare memory, since a starved garbage collector raised the peak of `long_query_memory` to 115 MB of its 100. A second reader of the change did not accept that for memory, and it was kept.
 
 Scaling each limit by the steal time would have changed what the cases check. Repeating a failed case would also hide intermittent leaks.
+
+That exception [has since been removed](ci-duration.md): such cases run in `.ci/full`, where each failure counts.
