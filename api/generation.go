@@ -100,8 +100,16 @@ type Route struct {
 	RolledBack bool `json:"rolled_back,omitzero"`
 	// RollbackTargetRejected means that RollbackTarget was itself left by a rollback.
 	RollbackTargetRejected bool `json:"rollback_target_rejected,omitzero"`
-	// Rollout is nil if Active answers all organizations.
+	// Rollout is nil if Active answers all organizations that are not pinned.
 	Rollout *Rollout `json:"rollout,omitempty"`
+	// Pins take precedence over Active and Rollout.
+	Pins []Pin `json:"pins,omitempty"`
+}
+
+// Pin names the organizations that a rollback has returned to a generation. They stay on it until a cutover names them.
+type Pin struct {
+	Generation string   `json:"generation"`
+	Orgs       []string `json:"orgs"`
 }
 
 // Rollout names the organizations that another generation than the active one answers.
@@ -125,6 +133,8 @@ type CutoverRequest struct {
 // RollbackRequest names the generation to switch away from.
 type RollbackRequest struct {
 	From string `json:"from"`
+	// Orgs, unless nil, are the only organizations that switch. They become pinned.
+	Orgs []string `json:"orgs,omitzero"`
 	// IfEpoch, if set, must equal the route's epoch.
 	IfEpoch *uint64 `json:"if_epoch,omitempty"`
 }

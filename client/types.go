@@ -64,6 +64,7 @@ type (
 	Replica                 = api.Replica
 	RollbackRequest         = api.RollbackRequest
 	Rollout                 = api.Rollout
+	Pin                     = api.Pin
 	RoundProfile            = api.RoundProfile
 	Route                   = api.Route
 	SearchProfile           = api.SearchProfile

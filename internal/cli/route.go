@@ -68,17 +68,21 @@ func reportLateReplicas(ctx context.Context, call clientCall) {
 
 func newRollbackCommand() *cobra.Command {
 	var from string
+	var orgs []string
 	command := &cobra.Command{
 		Use:   "rollback --from NAME",
 		Short: "Switch back to the generation that was active before NAME",
 		Long: `Switch back to the generation that was active before NAME, or undo all stages of its rollout. Naming
-the generation to leave makes the command safe to repeat: a second run changes nothing.`,
-		Args: cobra.NoArgs,
+the generation to leave makes the command safe to repeat: a second run changes nothing.
+With --org, only those organizations switch, and later cutovers leave them out until one names them.`,
+		Example: "  genswitch rollback --from g2\n  genswitch rollback --from g2 --org acme",
+		Args:    cobra.NoArgs,
 	}
 	command.Flags().StringVar(&from, "from", "", "`NAME` of the generation to leave")
+	command.Flags().StringArrayVar(&orgs, "org", nil, "switch only `ORG` back, and pin it there (repeatable)")
 	markFlagsRequired(command, "from")
 	return configureSwitchCommand(command, func(ctx context.Context, call clientCall, ifEpoch *uint64) (*client.Route, error) {
-		return call.client.RollBack(ctx, client.RollbackRequest{From: from, IfEpoch: ifEpoch})
+		return call.client.RollBack(ctx, client.RollbackRequest{From: from, Orgs: orgs, IfEpoch: ifEpoch})
 	})
 }
 
@@ -109,10 +113,18 @@ func checkRouteComplete(route *client.Route) error {
 }
 
 func formatRoute(route *client.Route) table {
-	return table{
+	formatted := table{
 		{"ACTIVE", "ROLLOUT", "ROLLBACK TARGET", "EPOCH", "PENDING PARTITIONS"},
 		{route.Active, formatRollout(route.Rollout), cmp.Or(route.RollbackTarget, "-"), strconv.FormatUint(route.Epoch, 10), strconv.Itoa(len(route.PendingPartitions))},
 	}
+	if len(route.Pins) > 0 {
+		var pins []string
+		for _, pin := range route.Pins {
+			pins = append(pins, formatCell(strings.Join(pin.Orgs, ", "))+" to "+pin.Generation)
+		}
+		formatted[0], formatted[1] = append(formatted[0], "PINNED"), append(formatted[1], strings.Join(pins, "; "))
+	}
+	return formatted
 }
 
 func formatRollout(current *client.Rollout) string {
@@ -126,5 +138,5 @@ func formatRollout(current *client.Rollout) string {
 	if len(current.Orgs) > 0 {
 		parts = append(parts, formatCell(strings.Join(current.Orgs, ", ")))
 	}
-	return current.Generation + " for " + strings.Join(parts, " and ")
+	return current.Generation + " for " + cmp.Or(strings.Join(parts, " and "), "no organization")
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/rollout"
+	clusterversion "github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 func formatChecks(gate *pb.GateResult) (checks []api.Check) {
@@ -39,6 +41,9 @@ func formatRoute(route *pb.RouteInfo) *routeJSON {
 	}
 	if current := route.GetRollout(); current != nil {
 		formatted.Rollout = &api.Rollout{Generation: current.GenerationName, Percent: current.Percent, Orgs: current.Orgs}
+	}
+	for _, pin := range route.GetPins() {
+		formatted.Pins = append(formatted.Pins, api.Pin{Generation: pin.GenerationName, Orgs: pin.Orgs})
 	}
 	return formatted
 }
@@ -72,18 +77,27 @@ func parseStage(body cutoverJSON) (*pb.Stage, error) {
 	if body.Percent != nil && (json.Unmarshal(body.Percent, &stage.Percent) != nil || stage.Percent < rollout.MinPercent || stage.Percent > 100) {
 		return nil, newInvalidError("percent is %.40s, expected a number from %v to 100", body.Percent, rollout.MinPercent)
 	}
-	if body.Orgs != nil && (json.Unmarshal(body.Orgs, &stage.Orgs) != nil || len(stage.Orgs) == 0 || len(stage.Orgs) > rollout.MaxOrgCount) {
-		return nil, newInvalidError("orgs must be an array of 1 to %d organizations", rollout.MaxOrgCount)
-	}
-	for i, org := range stage.Orgs {
-		if err := identifier.Validate(fmt.Sprintf("orgs[%d]", i), org); err != nil {
-			return nil, err
-		}
+	var err error
+	if stage.Orgs, err = parseOrgs(body.Orgs); err != nil {
+		return nil, err
 	}
 	if stage.Percent == 100 || body.Percent == nil && body.Orgs == nil {
 		return nil, nil
 	}
 	return stage, nil
+}
+
+// parseOrgs returns nil only for an absent field.
+func parseOrgs(value jsontext.Value) (orgs []string, _ error) {
+	if value != nil && (json.Unmarshal(value, &orgs) != nil || len(orgs) == 0 || len(orgs) > rollout.MaxOrgCount) {
+		return nil, newInvalidError("orgs must be an array of 1 to %d organizations", rollout.MaxOrgCount)
+	}
+	for i, org := range orgs {
+		if err := identifier.Validate(fmt.Sprintf("orgs[%d]", i), org); err != nil {
+			return nil, err
+		}
+	}
+	return orgs, nil
 }
 
 func (s *server) handleCutover(ctx context.Context, x *exchange) (response, error) {
@@ -117,15 +131,25 @@ func (s *server) handleCutover(ctx context.Context, x *exchange) (response, erro
 }
 
 func (s *server) handleRollback(ctx context.Context, x *exchange) (response, error) {
-	var body api.RollbackRequest
+	var body struct {
+		api.RollbackRequest
+		Orgs jsontext.Value `json:"orgs"`
+	}
 	if err := decodeOptionalJSON(x.body, &body); err != nil {
 		return response{}, err
 	}
-	if err := identifier.Validate("from", body.From); err != nil {
+	orgs, err := parseOrgs(body.Orgs)
+	if err := cmp.Or(identifier.Validate("from", body.From), err); err != nil {
 		return response{}, err
 	}
-	x.auditFields = []any{"from", body.From}
-	request := &pb.RollbackRequest{From: body.From, IfEpoch: body.IfEpoch}
+	if x.auditFields = []any{"from", body.From}; orgs != nil {
+		x.auditFields = append(x.auditFields, "org_count", len(orgs))
+		// A controller of the previous release would roll back every organization.
+		if clusterversion.GetVersion(s.routing.GetMap().Configuration) < clusterversion.Version3 {
+			return response{}, apierror.New(apierror.UpgradeBlocked, "orgs needs cluster version 3: run genswitch upgrade finalize")
+		}
+	}
+	request := &pb.RollbackRequest{From: body.From, IfEpoch: body.IfEpoch, Orgs: orgs}
 	route, err := callCommand(ctx, s, x, sendRollbackAttempt, request, &request.Identity)
 	if err != nil {
 		return response{}, err

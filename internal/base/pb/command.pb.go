@@ -90,7 +90,9 @@ type CommandRecord struct {
 	GenerationId   uint64 `protobuf:"varint,6,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	NodeId         uint64 `protobuf:"fixed64,7,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// A rollback from the generation, or its drop. With a refusal, it conflicts only with cutovers.
-	IsWithdrawal    bool `protobuf:"varint,8,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
+	IsWithdrawal bool `protobuf:"varint,8,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
+	// A rollback of some organizations. It conflicts with no other rollback.
+	IsPartial       bool `protobuf:"varint,11,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	HasChangedMap   bool `protobuf:"varint,9,opt,name=has_changed_map,json=hasChangedMap,proto3" json:"has_changed_map,omitempty"`
 	HasChangedEpoch bool `protobuf:"varint,10,opt,name=has_changed_epoch,json=hasChangedEpoch,proto3" json:"has_changed_epoch,omitempty"`
 	// The generations that the route named before or after the command, if it changed the epoch.
@@ -188,6 +190,13 @@ func (x *CommandRecord) GetNodeId() uint64 {
 func (x *CommandRecord) GetIsWithdrawal() bool {
 	if x != nil {
 		return x.IsWithdrawal
+	}
+	return false
+}
+
+func (x *CommandRecord) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
 	}
 	return false
 }
@@ -530,7 +539,7 @@ const file_command_proto_rawDesc = "" +
 	"\x0fCommandIdentity\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xdc\x04\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xfb\x04\n" +
 	"\rCommandRecord\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x129\n" +
@@ -541,7 +550,9 @@ const file_command_proto_rawDesc = "" +
 	"\x0fgeneration_name\x18\x05 \x01(\tR\x0egenerationName\x12#\n" +
 	"\rgeneration_id\x18\x06 \x01(\x04R\fgenerationId\x12\x17\n" +
 	"\anode_id\x18\a \x01(\x06R\x06nodeId\x12#\n" +
-	"\ris_withdrawal\x18\b \x01(\bR\fisWithdrawal\x12&\n" +
+	"\ris_withdrawal\x18\b \x01(\bR\fisWithdrawal\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\v \x01(\bR\tisPartial\x12&\n" +
 	"\x0fhas_changed_map\x18\t \x01(\bR\rhasChangedMap\x12*\n" +
 	"\x11has_changed_epoch\x18\n" +
 	" \x01(\bR\x0fhasChangedEpoch\x122\n" +

@@ -55,6 +55,7 @@ func (m *CommandRecord) CloneVT() *CommandRecord {
 	r.GenerationId = m.GenerationId
 	r.NodeId = m.NodeId
 	r.IsWithdrawal = m.IsWithdrawal
+	r.IsPartial = m.IsPartial
 	r.HasChangedMap = m.HasChangedMap
 	r.HasChangedEpoch = m.HasChangedEpoch
 	r.IsCutover = m.IsCutover
@@ -242,6 +243,9 @@ func (this *CommandRecord) EqualVT(that *CommandRecord) bool {
 		return false
 	}
 	if this.HasChangedEpoch != that.HasChangedEpoch {
+		return false
+	}
+	if this.IsPartial != that.IsPartial {
 		return false
 	}
 	if len(this.RoutedGenerationIds) != len(that.RoutedGenerationIds) {
@@ -557,6 +561,16 @@ func (m *CommandRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.IsPartial {
+		i--
+		if m.IsPartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.HasChangedEpoch {
 		i--
@@ -939,6 +953,9 @@ func (m *CommandRecord) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HasChangedEpoch {
+		n += 2
+	}
+	if m.IsPartial {
 		n += 2
 	}
 	if len(m.RoutedGenerationIds) > 0 {
@@ -1432,6 +1449,26 @@ func (m *CommandRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasChangedEpoch = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartial = bool(v != 0)
 		case 20:
 			if wireType == 0 {
 				var v uint64

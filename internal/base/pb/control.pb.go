@@ -3110,8 +3110,10 @@ type RollbackRequest struct {
 	Identity *CommandIdentity       `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
 	// CommandHistory.sequence when the router sent this attempt, and therefore still awaited the outcome.
 	AttemptSequence *uint64 `protobuf:"varint,61,opt,name=attempt_sequence,json=attemptSequence,proto3,oneof" json:"attempt_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If any, only these organizations leave the generation. From cluster version 3 on.
+	Orgs          []string `protobuf:"bytes,3,rep,name=orgs,proto3" json:"orgs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RollbackRequest) Reset() {
@@ -3170,6 +3172,13 @@ func (x *RollbackRequest) GetAttemptSequence() uint64 {
 		return *x.AttemptSequence
 	}
 	return 0
+}
+
+func (x *RollbackRequest) GetOrgs() []string {
+	if x != nil {
+		return x.Orgs
+	}
+	return nil
 }
 
 type GetRouteRequest struct {
@@ -3332,6 +3341,7 @@ type RouteInfo struct {
 	Sequence uint64 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// With sequence: the generations to which a cutover from the start of this epoch would be refused.
 	CanceledGenerations []string `protobuf:"bytes,46,rep,name=canceled_generations,json=canceledGenerations,proto3" json:"canceled_generations,omitempty"`
+	Pins                []*Pin   `protobuf:"bytes,10,rep,name=pins,proto3" json:"pins,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -3432,6 +3442,13 @@ func (x *RouteInfo) GetSequence() uint64 {
 func (x *RouteInfo) GetCanceledGenerations() []string {
 	if x != nil {
 		return x.CanceledGenerations
+	}
+	return nil
+}
+
+func (x *RouteInfo) GetPins() []*Pin {
+	if x != nil {
+		return x.Pins
 	}
 	return nil
 }
@@ -4337,12 +4354,13 @@ const file_control_proto_rawDesc = "" +
 	"\x0fCutoverResponse\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.genswitch.v1.RouteInfoR\x05route\x129\n" +
 	"\vfailed_gate\x18\x02 \x01(\v2\x18.genswitch.v1.GateResultR\n" +
-	"failedGate\"\xd2\x01\n" +
+	"failedGate\"\xe6\x01\n" +
 	"\x0fRollbackRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1e\n" +
 	"\bif_epoch\x18\x02 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x129\n" +
 	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\x12.\n" +
-	"\x10attempt_sequence\x18= \x01(\x04H\x01R\x0fattemptSequence\x88\x01\x01B\v\n" +
+	"\x10attempt_sequence\x18= \x01(\x04H\x01R\x0fattemptSequence\x88\x01\x01\x12\x12\n" +
+	"\x04orgs\x18\x03 \x03(\tR\x04orgsB\v\n" +
 	"\t_if_epochB\x13\n" +
 	"\x11_attempt_sequence\">\n" +
 	"\x0fGetRouteRequest\x12+\n" +
@@ -4351,7 +4369,7 @@ const file_control_proto_rawDesc = "" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\"7\n" +
 	"\x10SplitOrgResponse\x12#\n" +
-	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"\x81\x03\n" +
+	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"\xa8\x03\n" +
 	"\tRouteInfo\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\tR\x06active\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\tR\bprevious\x12\x14\n" +
@@ -4362,7 +4380,9 @@ const file_control_proto_rawDesc = "" +
 	"\x0eis_rolled_back\x18\a \x01(\bR\fisRolledBack\x12,\n" +
 	"\x12is_target_rejected\x18\b \x01(\bR\x10isTargetRejected\x12\x1a\n" +
 	"\bsequence\x18\t \x01(\x04R\bsequence\x121\n" +
-	"\x14canceled_generations\x18. \x03(\tR\x13canceledGenerations\"\x86\x01\n" +
+	"\x14canceled_generations\x18. \x03(\tR\x13canceledGenerations\x12%\n" +
+	"\x04pins\x18\n" +
+	" \x03(\v2\x11.genswitch.v1.PinR\x04pins\"\x86\x01\n" +
 	"\x12AppendBatchRequest\x123\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.genswitch.v1.AppendRequestR\x06record\x12;\n" +
 	"\n" +
@@ -4542,33 +4562,34 @@ var file_control_proto_goTypes = []any{
 	(*CommandIdentity)(nil),              // 75: genswitch.v1.CommandIdentity
 	(*GateResult)(nil),                   // 76: genswitch.v1.GateResult
 	(*Rollout)(nil),                      // 77: genswitch.v1.Rollout
-	(*AppendRequest)(nil),                // 78: genswitch.v1.AppendRequest
-	(*VerifyRequest)(nil),                // 79: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),               // 80: genswitch.v1.VerifyResponse
-	(*RaftMembership)(nil),               // 81: genswitch.v1.RaftMembership
-	(*AppendResponse)(nil),               // 82: genswitch.v1.AppendResponse
-	(*DescribeVersionsRequest)(nil),      // 83: genswitch.v1.DescribeVersionsRequest
-	(*GetSequenceRequest)(nil),           // 84: genswitch.v1.GetSequenceRequest
-	(*EstimateBuildRequest)(nil),         // 85: genswitch.v1.EstimateBuildRequest
-	(*ChangeRestoreRequest)(nil),         // 86: genswitch.v1.ChangeRestoreRequest
-	(*ListRestoresRequest)(nil),          // 87: genswitch.v1.ListRestoresRequest
-	(*ListBackupsRequest)(nil),           // 88: genswitch.v1.ListBackupsRequest
-	(*BackupTaskRequest)(nil),            // 89: genswitch.v1.BackupTaskRequest
-	(*ChangeBackupSchedulesRequest)(nil), // 90: genswitch.v1.ChangeBackupSchedulesRequest
-	(*GetUpgradeStatusRequest)(nil),      // 91: genswitch.v1.GetUpgradeStatusRequest
-	(*FinalizeUpgradeRequest)(nil),       // 92: genswitch.v1.FinalizeUpgradeRequest
-	(*ListTokensRequest)(nil),            // 93: genswitch.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),           // 94: genswitch.v1.RevokeTokenRequest
-	(*DescribeVersionsResponse)(nil),     // 95: genswitch.v1.DescribeVersionsResponse
-	(*GetSequenceResponse)(nil),          // 96: genswitch.v1.GetSequenceResponse
-	(*BuildEstimate)(nil),                // 97: genswitch.v1.BuildEstimate
-	(*ListRestoresResponse)(nil),         // 98: genswitch.v1.ListRestoresResponse
-	(*ListBackupsResponse)(nil),          // 99: genswitch.v1.ListBackupsResponse
-	(*BackupTask)(nil),                   // 100: genswitch.v1.BackupTask
-	(*BackupScheduleList)(nil),           // 101: genswitch.v1.BackupScheduleList
-	(*UpgradeStatus)(nil),                // 102: genswitch.v1.UpgradeStatus
-	(*ListTokensResponse)(nil),           // 103: genswitch.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),          // 104: genswitch.v1.RevokeTokenResponse
+	(*Pin)(nil),                          // 78: genswitch.v1.Pin
+	(*AppendRequest)(nil),                // 79: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),                // 80: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),               // 81: genswitch.v1.VerifyResponse
+	(*RaftMembership)(nil),               // 82: genswitch.v1.RaftMembership
+	(*AppendResponse)(nil),               // 83: genswitch.v1.AppendResponse
+	(*DescribeVersionsRequest)(nil),      // 84: genswitch.v1.DescribeVersionsRequest
+	(*GetSequenceRequest)(nil),           // 85: genswitch.v1.GetSequenceRequest
+	(*EstimateBuildRequest)(nil),         // 86: genswitch.v1.EstimateBuildRequest
+	(*ChangeRestoreRequest)(nil),         // 87: genswitch.v1.ChangeRestoreRequest
+	(*ListRestoresRequest)(nil),          // 88: genswitch.v1.ListRestoresRequest
+	(*ListBackupsRequest)(nil),           // 89: genswitch.v1.ListBackupsRequest
+	(*BackupTaskRequest)(nil),            // 90: genswitch.v1.BackupTaskRequest
+	(*ChangeBackupSchedulesRequest)(nil), // 91: genswitch.v1.ChangeBackupSchedulesRequest
+	(*GetUpgradeStatusRequest)(nil),      // 92: genswitch.v1.GetUpgradeStatusRequest
+	(*FinalizeUpgradeRequest)(nil),       // 93: genswitch.v1.FinalizeUpgradeRequest
+	(*ListTokensRequest)(nil),            // 94: genswitch.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),           // 95: genswitch.v1.RevokeTokenRequest
+	(*DescribeVersionsResponse)(nil),     // 96: genswitch.v1.DescribeVersionsResponse
+	(*GetSequenceResponse)(nil),          // 97: genswitch.v1.GetSequenceResponse
+	(*BuildEstimate)(nil),                // 98: genswitch.v1.BuildEstimate
+	(*ListRestoresResponse)(nil),         // 99: genswitch.v1.ListRestoresResponse
+	(*ListBackupsResponse)(nil),          // 100: genswitch.v1.ListBackupsResponse
+	(*BackupTask)(nil),                   // 101: genswitch.v1.BackupTask
+	(*BackupScheduleList)(nil),           // 102: genswitch.v1.BackupScheduleList
+	(*UpgradeStatus)(nil),                // 103: genswitch.v1.UpgradeStatus
+	(*ListTokensResponse)(nil),           // 104: genswitch.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),          // 105: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,   // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
@@ -4629,99 +4650,100 @@ var file_control_proto_depIdxs = []int32{
 	76,  // 55: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
 	75,  // 56: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
 	77,  // 57: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	78,  // 58: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,   // 59: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	60,  // 60: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	79,  // 61: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	80,  // 62: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	50,  // 63: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	75,  // 64: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	0,   // 65: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,   // 66: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,   // 67: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,   // 68: genswitch.v1.RemoveNodesRequest.reachable_nodes:type_name -> genswitch.v1.NodeInfo
-	56,  // 69: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
-	64,  // 70: genswitch.v1.RemoveNodesRequest.closing_restores:type_name -> genswitch.v1.Restore
-	24,  // 71: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
-	81,  // 72: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
-	82,  // 73: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	13,  // 74: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	15,  // 75: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	18,  // 76: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
-	20,  // 77: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	22,  // 78: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
-	25,  // 79: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	83,  // 80: genswitch.v1.Node.DescribeVersions:input_type -> genswitch.v1.DescribeVersionsRequest
-	47,  // 81: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	49,  // 82: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	84,  // 83: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
-	30,  // 84: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	32,  // 85: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	34,  // 86: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	35,  // 87: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	36,  // 88: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	85,  // 89: genswitch.v1.Control.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
-	38,  // 90: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	39,  // 91: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	42,  // 92: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	43,  // 93: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	44,  // 94: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	54,  // 95: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	52,  // 96: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	55,  // 97: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	57,  // 98: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	6,   // 99: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
-	86,  // 100: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
-	87,  // 101: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
-	88,  // 102: genswitch.v1.Control.ListBackups:input_type -> genswitch.v1.ListBackupsRequest
-	89,  // 103: genswitch.v1.Control.RunBackupTask:input_type -> genswitch.v1.BackupTaskRequest
-	90,  // 104: genswitch.v1.Control.ChangeBackupSchedules:input_type -> genswitch.v1.ChangeBackupSchedulesRequest
-	91,  // 105: genswitch.v1.Control.GetUpgradeStatus:input_type -> genswitch.v1.GetUpgradeStatusRequest
-	92,  // 106: genswitch.v1.Control.FinalizeUpgrade:input_type -> genswitch.v1.FinalizeUpgradeRequest
-	66,  // 107: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	93,  // 108: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	94,  // 109: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	14,  // 110: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	17,  // 111: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	19,  // 112: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
-	21,  // 113: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	23,  // 114: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	26,  // 115: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	95,  // 116: genswitch.v1.Node.DescribeVersions:output_type -> genswitch.v1.DescribeVersionsResponse
-	48,  // 117: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	51,  // 118: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	96,  // 119: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
-	31,  // 120: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	33,  // 121: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	28,  // 122: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	28,  // 123: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	37,  // 124: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	97,  // 125: genswitch.v1.Control.EstimateBuild:output_type -> genswitch.v1.BuildEstimate
-	76,  // 126: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	41,  // 127: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	46,  // 128: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	46,  // 129: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	45,  // 130: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,   // 131: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	53,  // 132: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,   // 133: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,   // 134: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	6,   // 135: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
-	64,  // 136: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
-	98,  // 137: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
-	99,  // 138: genswitch.v1.Control.ListBackups:output_type -> genswitch.v1.ListBackupsResponse
-	100, // 139: genswitch.v1.Control.RunBackupTask:output_type -> genswitch.v1.BackupTask
-	101, // 140: genswitch.v1.Control.ChangeBackupSchedules:output_type -> genswitch.v1.BackupScheduleList
-	102, // 141: genswitch.v1.Control.GetUpgradeStatus:output_type -> genswitch.v1.UpgradeStatus
-	102, // 142: genswitch.v1.Control.FinalizeUpgrade:output_type -> genswitch.v1.UpgradeStatus
-	66,  // 143: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	103, // 144: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	104, // 145: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	110, // [110:146] is the sub-list for method output_type
-	74,  // [74:110] is the sub-list for method input_type
-	74,  // [74:74] is the sub-list for extension type_name
-	74,  // [74:74] is the sub-list for extension extendee
-	0,   // [0:74] is the sub-list for field type_name
+	78,  // 58: genswitch.v1.RouteInfo.pins:type_name -> genswitch.v1.Pin
+	79,  // 59: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,   // 60: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	60,  // 61: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	80,  // 62: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	81,  // 63: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	50,  // 64: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	75,  // 65: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	0,   // 66: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,   // 67: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,   // 68: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,   // 69: genswitch.v1.RemoveNodesRequest.reachable_nodes:type_name -> genswitch.v1.NodeInfo
+	56,  // 70: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	64,  // 71: genswitch.v1.RemoveNodesRequest.closing_restores:type_name -> genswitch.v1.Restore
+	24,  // 72: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	82,  // 73: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	83,  // 74: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	13,  // 75: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	15,  // 76: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	18,  // 77: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
+	20,  // 78: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	22,  // 79: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	25,  // 80: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	84,  // 81: genswitch.v1.Node.DescribeVersions:input_type -> genswitch.v1.DescribeVersionsRequest
+	47,  // 82: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	49,  // 83: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	85,  // 84: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	30,  // 85: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	32,  // 86: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	34,  // 87: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	35,  // 88: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	36,  // 89: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	86,  // 90: genswitch.v1.Control.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
+	38,  // 91: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	39,  // 92: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	42,  // 93: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	43,  // 94: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	44,  // 95: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	54,  // 96: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	52,  // 97: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	55,  // 98: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	57,  // 99: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	6,   // 100: genswitch.v1.Control.SupersedeMap:input_type -> genswitch.v1.ClusterMap
+	87,  // 101: genswitch.v1.Control.ChangeRestore:input_type -> genswitch.v1.ChangeRestoreRequest
+	88,  // 102: genswitch.v1.Control.ListRestores:input_type -> genswitch.v1.ListRestoresRequest
+	89,  // 103: genswitch.v1.Control.ListBackups:input_type -> genswitch.v1.ListBackupsRequest
+	90,  // 104: genswitch.v1.Control.RunBackupTask:input_type -> genswitch.v1.BackupTaskRequest
+	91,  // 105: genswitch.v1.Control.ChangeBackupSchedules:input_type -> genswitch.v1.ChangeBackupSchedulesRequest
+	92,  // 106: genswitch.v1.Control.GetUpgradeStatus:input_type -> genswitch.v1.GetUpgradeStatusRequest
+	93,  // 107: genswitch.v1.Control.FinalizeUpgrade:input_type -> genswitch.v1.FinalizeUpgradeRequest
+	66,  // 108: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	94,  // 109: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	95,  // 110: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	14,  // 111: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	17,  // 112: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	19,  // 113: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
+	21,  // 114: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	23,  // 115: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	26,  // 116: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	96,  // 117: genswitch.v1.Node.DescribeVersions:output_type -> genswitch.v1.DescribeVersionsResponse
+	48,  // 118: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	51,  // 119: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	97,  // 120: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	31,  // 121: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	33,  // 122: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	28,  // 123: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	28,  // 124: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	37,  // 125: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	98,  // 126: genswitch.v1.Control.EstimateBuild:output_type -> genswitch.v1.BuildEstimate
+	76,  // 127: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	41,  // 128: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	46,  // 129: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	46,  // 130: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	45,  // 131: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,   // 132: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	53,  // 133: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,   // 134: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,   // 135: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	6,   // 136: genswitch.v1.Control.SupersedeMap:output_type -> genswitch.v1.ClusterMap
+	64,  // 137: genswitch.v1.Control.ChangeRestore:output_type -> genswitch.v1.Restore
+	99,  // 138: genswitch.v1.Control.ListRestores:output_type -> genswitch.v1.ListRestoresResponse
+	100, // 139: genswitch.v1.Control.ListBackups:output_type -> genswitch.v1.ListBackupsResponse
+	101, // 140: genswitch.v1.Control.RunBackupTask:output_type -> genswitch.v1.BackupTask
+	102, // 141: genswitch.v1.Control.ChangeBackupSchedules:output_type -> genswitch.v1.BackupScheduleList
+	103, // 142: genswitch.v1.Control.GetUpgradeStatus:output_type -> genswitch.v1.UpgradeStatus
+	103, // 143: genswitch.v1.Control.FinalizeUpgrade:output_type -> genswitch.v1.UpgradeStatus
+	66,  // 144: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	104, // 145: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	105, // 146: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	111, // [111:147] is the sub-list for method output_type
+	75,  // [75:111] is the sub-list for method input_type
+	75,  // [75:75] is the sub-list for extension type_name
+	75,  // [75:75] is the sub-list for extension extendee
+	0,   // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -1138,6 +1138,11 @@ func (m *RollbackRequest) CloneVT() *RollbackRequest {
 		tmpVal := *rhs
 		r.AttemptSequence = &tmpVal
 	}
+	if rhs := m.Orgs; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Orgs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1227,6 +1232,13 @@ func (m *RouteInfo) CloneVT() *RouteInfo {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.CanceledGenerations = tmpContainer
+	}
+	if rhs := m.Pins; rhs != nil {
+		tmpContainer := make([]*Pin, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Pins = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3167,6 +3179,15 @@ func (this *RollbackRequest) EqualVT(that *RollbackRequest) bool {
 	if p, q := this.IfEpoch, that.IfEpoch; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if len(this.Orgs) != len(that.Orgs) {
+		return false
+	}
+	for i, vx := range this.Orgs {
+		vy := that.Orgs[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if !this.Identity.EqualVT(that.Identity) {
 		return false
 	}
@@ -3287,6 +3308,23 @@ func (this *RouteInfo) EqualVT(that *RouteInfo) bool {
 	}
 	if this.Sequence != that.Sequence {
 		return false
+	}
+	if len(this.Pins) != len(that.Pins) {
+		return false
+	}
+	for i, vx := range this.Pins {
+		vy := that.Pins[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Pin{}
+			}
+			if q == nil {
+				q = &Pin{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if len(this.CanceledGenerations) != len(that.CanceledGenerations) {
 		return false
@@ -6675,6 +6713,15 @@ func (m *RollbackRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if len(m.Orgs) > 0 {
+		for iNdEx := len(m.Orgs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Orgs[iNdEx])
+			copy(dAtA[i:], m.Orgs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Orgs[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.IfEpoch != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfEpoch))
 		i--
@@ -6857,6 +6904,18 @@ func (m *RouteInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x2
 			i--
 			dAtA[i] = 0xf2
+		}
+	}
+	if len(m.Pins) > 0 {
+		for iNdEx := len(m.Pins) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Pins[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
 		}
 	}
 	if m.Sequence != 0 {
@@ -8709,6 +8768,12 @@ func (m *RollbackRequest) SizeVT() (n int) {
 	if m.IfEpoch != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfEpoch))
 	}
+	if len(m.Orgs) > 0 {
+		for _, s := range m.Orgs {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Identity != nil {
 		l = m.Identity.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -8807,6 +8872,12 @@ func (m *RouteInfo) SizeVT() (n int) {
 	}
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if len(m.Pins) > 0 {
+		for _, e := range m.Pins {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.CanceledGenerations) > 0 {
 		for _, s := range m.CanceledGenerations {
@@ -17347,6 +17418,38 @@ func (m *RollbackRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IfEpoch = &v
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Orgs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Orgs = append(m.Orgs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Identity", wireType)
@@ -18072,6 +18175,40 @@ func (m *RouteInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pins", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Pins = append(m.Pins, &Pin{})
+			if err := m.Pins[len(m.Pins)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 46:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CanceledGenerations", wireType)

@@ -1792,8 +1792,10 @@ type Route struct {
 	Rollout              *Rollout `protobuf:"bytes,4,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	// The generation whose rollout the last route change undid, or 0. The API shows it as "previous".
 	WithdrawnGenerationId uint64 `protobuf:"varint,5,opt,name=withdrawn_generation_id,json=withdrawnGenerationId,proto3" json:"withdrawn_generation_id,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// They take precedence over the other fields, and are disjoint. From cluster version 3 on.
+	Pins          []*Pin `protobuf:"bytes,6,rep,name=pins,proto3" json:"pins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -1861,6 +1863,75 @@ func (x *Route) GetWithdrawnGenerationId() uint64 {
 	return 0
 }
 
+func (x *Route) GetPins() []*Pin {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
+// The organizations that a rollback has returned to a generation, on which they stay until a stage names them.
+type Pin struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	GenerationId   uint64                 `protobuf:"varint,1,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	GenerationName string                 `protobuf:"bytes,2,opt,name=generation_name,json=generationName,proto3" json:"generation_name,omitempty"`
+	// Sorted, distinct and not empty.
+	Orgs          []string `protobuf:"bytes,3,rep,name=orgs,proto3" json:"orgs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pin) Reset() {
+	*x = Pin{}
+	mi := &file_record_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pin) ProtoMessage() {}
+
+func (x *Pin) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pin.ProtoReflect.Descriptor instead.
+func (*Pin) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Pin) GetGenerationId() uint64 {
+	if x != nil {
+		return x.GenerationId
+	}
+	return 0
+}
+
+func (x *Pin) GetGenerationName() string {
+	if x != nil {
+		return x.GenerationName
+	}
+	return ""
+}
+
+func (x *Pin) GetOrgs() []string {
+	if x != nil {
+		return x.Orgs
+	}
+	return nil
+}
+
 // The organizations that another generation than the active one answers. See package rollout.
 type Rollout struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1875,7 +1946,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1958,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1971,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Rollout) GetGenerationId() uint64 {
@@ -1960,7 +2031,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2043,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2056,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Configuration) GetRevision() uint64 {
@@ -2076,7 +2147,7 @@ type MapOrigin struct {
 
 func (x *MapOrigin) Reset() {
 	*x = MapOrigin{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2159,7 @@ func (x *MapOrigin) String() string {
 func (*MapOrigin) ProtoMessage() {}
 
 func (x *MapOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2172,7 @@ func (x *MapOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOrigin.ProtoReflect.Descriptor instead.
 func (*MapOrigin) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MapOrigin) GetVersion() uint64 {
@@ -2130,7 +2201,7 @@ type MapBranch struct {
 
 func (x *MapBranch) Reset() {
 	*x = MapBranch{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2213,7 @@ func (x *MapBranch) String() string {
 func (*MapBranch) ProtoMessage() {}
 
 func (x *MapBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2226,7 @@ func (x *MapBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapBranch.ProtoReflect.Descriptor instead.
 func (*MapBranch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MapBranch) GetFirstVersion() uint64 {
@@ -2184,7 +2255,7 @@ type RecentRevocations struct {
 
 func (x *RecentRevocations) Reset() {
 	*x = RecentRevocations{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2267,7 @@ func (x *RecentRevocations) String() string {
 func (*RecentRevocations) ProtoMessage() {}
 
 func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2280,7 @@ func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentRevocations.ProtoReflect.Descriptor instead.
 func (*RecentRevocations) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecentRevocations) GetBaseRevision() uint64 {
@@ -2236,7 +2307,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2319,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2332,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Revocation) GetTokenId() string {
@@ -2311,7 +2382,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2394,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2407,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Record) GetOutvotedNodeIds() []uint64 {
@@ -2451,7 +2522,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2534,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2547,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Split) GetChildId() uint32 {
@@ -2539,7 +2610,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2622,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2635,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Ancestor) GetPartitionId() uint32 {
@@ -2594,7 +2665,7 @@ type SplitLimits struct {
 
 func (x *SplitLimits) Reset() {
 	*x = SplitLimits{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2677,7 @@ func (x *SplitLimits) String() string {
 func (*SplitLimits) ProtoMessage() {}
 
 func (x *SplitLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2690,7 @@ func (x *SplitLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitLimits.ProtoReflect.Descriptor instead.
 func (*SplitLimits) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SplitLimits) GetTextBytes() uint64 {
@@ -2806,13 +2877,18 @@ const file_record_proto_rawDesc = "" +
 	"\bIndexUse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04uuid\x18\x02 \x01(\fR\x04uuid\x12\x12\n" +
-	"\x04orgs\x18\x03 \x03(\tR\x04orgs\"\xee\x01\n" +
+	"\x04orgs\x18\x03 \x03(\tR\x04orgs\"\x95\x02\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\x14active_generation_id\x18\x02 \x01(\x04R\x12activeGenerationId\x124\n" +
 	"\x16previous_generation_id\x18\x03 \x01(\x04R\x14previousGenerationId\x12/\n" +
 	"\arollout\x18\x04 \x01(\v2\x15.genswitch.v1.RolloutR\arollout\x126\n" +
-	"\x17withdrawn_generation_id\x18\x05 \x01(\x04R\x15withdrawnGenerationId\"\x85\x01\n" +
+	"\x17withdrawn_generation_id\x18\x05 \x01(\x04R\x15withdrawnGenerationId\x12%\n" +
+	"\x04pins\x18\x06 \x03(\v2\x11.genswitch.v1.PinR\x04pins\"g\n" +
+	"\x03Pin\x12#\n" +
+	"\rgeneration_id\x18\x01 \x01(\x04R\fgenerationId\x12'\n" +
+	"\x0fgeneration_name\x18\x02 \x01(\tR\x0egenerationName\x12\x12\n" +
+	"\x04orgs\x18\x03 \x03(\tR\x04orgs\"\x85\x01\n" +
 	"\aRollout\x12#\n" +
 	"\rgeneration_id\x18\x01 \x01(\x04R\fgenerationId\x12'\n" +
 	"\x0fgeneration_name\x18\x02 \x01(\tR\x0egenerationName\x12\x18\n" +
@@ -2911,7 +2987,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_record_proto_goTypes = []any{
 	(OperationKind)(0),        // 0: genswitch.v1.OperationKind
 	(*Content)(nil),           // 1: genswitch.v1.Content
@@ -2933,27 +3009,28 @@ var file_record_proto_goTypes = []any{
 	(*Generation)(nil),        // 17: genswitch.v1.Generation
 	(*IndexUse)(nil),          // 18: genswitch.v1.IndexUse
 	(*Route)(nil),             // 19: genswitch.v1.Route
-	(*Rollout)(nil),           // 20: genswitch.v1.Rollout
-	(*Configuration)(nil),     // 21: genswitch.v1.Configuration
-	(*MapOrigin)(nil),         // 22: genswitch.v1.MapOrigin
-	(*MapBranch)(nil),         // 23: genswitch.v1.MapBranch
-	(*RecentRevocations)(nil), // 24: genswitch.v1.RecentRevocations
-	(*Revocation)(nil),        // 25: genswitch.v1.Revocation
-	(*Record)(nil),            // 26: genswitch.v1.Record
-	(*Split)(nil),             // 27: genswitch.v1.Split
-	(*Ancestor)(nil),          // 28: genswitch.v1.Ancestor
-	(*SplitLimits)(nil),       // 29: genswitch.v1.SplitLimits
-	(*KeyRange)(nil),          // 30: genswitch.v1.KeyRange
-	(*Restore)(nil),           // 31: genswitch.v1.Restore
-	(*RestoreEnd)(nil),        // 32: genswitch.v1.RestoreEnd
-	(*CutRecord)(nil),         // 33: genswitch.v1.CutRecord
-	(*RestoreRecord)(nil),     // 34: genswitch.v1.RestoreRecord
+	(*Pin)(nil),               // 20: genswitch.v1.Pin
+	(*Rollout)(nil),           // 21: genswitch.v1.Rollout
+	(*Configuration)(nil),     // 22: genswitch.v1.Configuration
+	(*MapOrigin)(nil),         // 23: genswitch.v1.MapOrigin
+	(*MapBranch)(nil),         // 24: genswitch.v1.MapBranch
+	(*RecentRevocations)(nil), // 25: genswitch.v1.RecentRevocations
+	(*Revocation)(nil),        // 26: genswitch.v1.Revocation
+	(*Record)(nil),            // 27: genswitch.v1.Record
+	(*Split)(nil),             // 28: genswitch.v1.Split
+	(*Ancestor)(nil),          // 29: genswitch.v1.Ancestor
+	(*SplitLimits)(nil),       // 30: genswitch.v1.SplitLimits
+	(*KeyRange)(nil),          // 31: genswitch.v1.KeyRange
+	(*Restore)(nil),           // 32: genswitch.v1.Restore
+	(*RestoreEnd)(nil),        // 33: genswitch.v1.RestoreEnd
+	(*CutRecord)(nil),         // 34: genswitch.v1.CutRecord
+	(*RestoreRecord)(nil),     // 35: genswitch.v1.RestoreRecord
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.Operation.kind:type_name -> genswitch.v1.OperationKind
 	1,  // 1: genswitch.v1.Operation.content:type_name -> genswitch.v1.Content
 	2,  // 2: genswitch.v1.Operation.acl:type_name -> genswitch.v1.ACL
-	30, // 3: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
+	31, // 3: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
 	9,  // 4: genswitch.v1.Operation.state:type_name -> genswitch.v1.RegisterState
 	5,  // 5: genswitch.v1.Operation.refused_edits:type_name -> genswitch.v1.RefusedEdit
 	4,  // 6: genswitch.v1.Operation.statistics_table:type_name -> genswitch.v1.StatisticsTable
@@ -2974,27 +3051,28 @@ var file_record_proto_depIdxs = []int32{
 	6,  // 21: genswitch.v1.MembershipState.repair:type_name -> genswitch.v1.RepairState
 	16, // 22: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
 	18, // 23: genswitch.v1.Generation.indexes:type_name -> genswitch.v1.IndexUse
-	20, // 24: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
-	17, // 25: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
-	19, // 26: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	31, // 27: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
-	32, // 28: genswitch.v1.Configuration.restore_ends:type_name -> genswitch.v1.RestoreEnd
-	24, // 29: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
-	22, // 30: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
-	23, // 31: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
-	25, // 32: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
-	3,  // 33: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	21, // 34: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	30, // 35: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	27, // 36: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	33, // 37: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
-	34, // 38: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
-	30, // 39: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	21, // 24: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
+	20, // 25: genswitch.v1.Route.pins:type_name -> genswitch.v1.Pin
+	17, // 26: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
+	19, // 27: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
+	32, // 28: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
+	33, // 29: genswitch.v1.Configuration.restore_ends:type_name -> genswitch.v1.RestoreEnd
+	25, // 30: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	23, // 31: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
+	24, // 32: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
+	26, // 33: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
+	3,  // 34: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	22, // 35: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	31, // 36: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	28, // 37: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	34, // 38: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
+	35, // 39: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
+	31, // 40: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -3011,7 +3089,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,7 +43,7 @@ func conflictsWithRemoval(record, later *pb.CommandRecord) bool {
 // conflictsWithRollback ignores cutovers, since a rollback must win a race with one. activatedID is the generation
 // that the rollback makes active, or 0 if it only ends a rollout.
 func conflictsWithRollback(record, later *pb.CommandRecord, activatedID uint64) bool {
-	return later.IsWithdrawal && (hasSameTarget(record, later) || later.GenerationId == activatedID)
+	return later.IsWithdrawal && !later.IsPartial && (hasSameTarget(record, later) || later.GenerationId == activatedID)
 }
 
 // conflictsWithCutover ignores other cutovers to the same generation, since stages commute.
@@ -131,6 +131,9 @@ func (attempt command) applyIfCurrent(before, next *pb.ClusterMap) (*pb.CommandR
 	if record.HasChangedEpoch = next.Configuration.Route.Epoch != before.Configuration.Route.Epoch; record.HasChangedEpoch {
 		for _, route := range []*pb.Route{before.Configuration.Route, next.Configuration.Route} {
 			record.RoutedGenerationIds = append(record.RoutedGenerationIds, route.ActiveGenerationId, route.PreviousGenerationId, route.Rollout.GetGenerationId())
+			for _, pin := range route.Pins {
+				record.RoutedGenerationIds = append(record.RoutedGenerationIds, pin.GenerationId)
+			}
 		}
 	}
 	if record.HasChangedMap = !next.EqualVT(before); !record.HasChangedMap && record.MinBackupSequence == 0 {

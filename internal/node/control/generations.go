@@ -231,6 +231,11 @@ func checkUnused(route *pb.Route, generation *pb.Generation, force bool) error {
 	if generation.Id == route.Rollout.GetGenerationId() {
 		return apierror.New(apierror.GenerationInUse, "generation %q is being rolled out", generation.Name)
 	}
+	for _, pin := range route.Pins {
+		if pin.GenerationId == generation.Id {
+			return apierror.New(apierror.GenerationInUse, "generation %q answers %d pinned organizations, such as %q: name them in a cutover first", generation.Name, len(pin.Orgs), pin.Orgs[0])
+		}
+	}
 	if generation.Id == route.PreviousGenerationId && !force {
 		return apierror.New(apierror.GenerationInUse, "generation %q is the rollback target: it cannot be paused, and dropping it requires force", generation.Name)
 	}

@@ -93,7 +93,7 @@ func copyRollback(next, lost *pb.ClusterMap) {
 	for _, from := range next.Configuration.Generations {
 		// A rollout can have followed the rollback.
 		isRejected := lost.RouteChange.IsRollback && from.Id == getLastLeftID(lostRoute) || isTargetRejected(lost) && from.Id == lostRoute.PreviousGenerationId
-		if planned, err := planRollback(next.Configuration.Route, from); isRejected && err == nil && planned.ActiveGenerationId == lostRoute.ActiveGenerationId {
+		if planned, err := planRollback(next.Configuration, from); isRejected && err == nil && planned.ActiveGenerationId == lostRoute.ActiveGenerationId {
 			switchRoute(next, planned, &pb.RouteChange{IsRollback: true})
 		}
 	}

@@ -65,6 +65,7 @@ func (c *controller) describeRoute(m *pb.ClusterMap) *pb.RouteInfo {
 		Previous:          cmp.Or(lastLeft, rollbackTarget),
 		Epoch:             route.Epoch,
 		Rollout:           route.Rollout,
+		Pins:              route.Pins,
 		RollbackTarget:    rollbackTarget,
 		IsRolledBack:      m.RouteChange.IsRollback && lastLeft != "",
 		IsTargetRejected:  isTargetRejected(m),
@@ -142,7 +143,7 @@ func (s *Service) Rollback(ctx context.Context, request *pb.RollbackRequest) (*p
 		if err != nil {
 			return nil, err
 		}
-		c.Logger.Info("rolled back", "from", request.From, "epoch", updated.Configuration.Route.Epoch)
+		c.Logger.Info("rolled back", "from", request.From, "org_count", len(request.Orgs), "epoch", updated.Configuration.Route.Epoch)
 		return c.waitForRoute(ctx, updated)
 	})
 }
@@ -196,7 +197,9 @@ func applyRollback(next *pb.ClusterMap, record *pb.CommandRecord, request *pb.Ro
 	if err != nil {
 		return err
 	}
-	record.IsWithdrawal = true
+	if record.IsWithdrawal = true; len(request.Orgs) > 0 {
+		return applyPartialRollback(next, record, from, request)
+	}
 	route := next.Configuration.Route
 	isRepeated := next.RouteChange.IsRollback && from.Id == getLastLeftID(route)
 	record.IsRetry = hasOtherEpoch(next, request.IfEpoch)
@@ -204,7 +207,7 @@ func applyRollback(next *pb.ClusterMap, record *pb.CommandRecord, request *pb.Ro
 		return err
 	}
 	isServing := from.Id == route.ActiveGenerationId || from.Id == route.Rollout.GetGenerationId()
-	planned, err := planRollback(route, from)
+	planned, err := planRollback(next.Configuration, from)
 	switch {
 	case !isServing && isCuttingOver:
 		return nil
@@ -215,5 +218,16 @@ func applyRollback(next *pb.ClusterMap, record *pb.CommandRecord, request *pb.Ro
 		return err
 	}
 	switchRoute(next, planned, &pb.RouteChange{IsRollback: true, IfEpoch: request.IfEpoch})
+	return nil
+}
+
+// applyPartialRollback is applyRollback for request.Orgs. Its record also cancels the pending cutovers to from, which may name them.
+func applyPartialRollback(next *pb.ClusterMap, record *pb.CommandRecord, from *pb.Generation, request *pb.RollbackRequest) error {
+	record.IsPartial, record.IsRetry = true, hasOtherEpoch(next, request.IfEpoch)
+	planned, planErr := planPartialRollback(next.Configuration, from, request.Orgs)
+	if err := cmp.Or(checkEpoch(next, request.IfEpoch, planned == nil && planErr == nil), planErr); err != nil || planned == nil {
+		return err
+	}
+	switchRoute(next, planned, &pb.RouteChange{IfEpoch: request.IfEpoch})
 	return nil
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -112,4 +113,37 @@ func TestExplainAndCompareAgreeWithSearch(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, client.RelevanceMeasures{NDCGAt10: 0.5, RecallAt10: 1}, comparison.Relevance.Baseline)
 	require.Len(t, comparison.Relevance.Losses, 1)
+}
+
+func TestRollbackOfOneOrganizationHoldsOnEveryRouter(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 2, PartitionCount: 3, SplitOrgs: map[string]int{"acme": 2}})
+	for _, name := range []string{"acme", "shop"} {
+		f.newOrganization(name).loadDocuments(20)
+	}
+	f.buildNewGeneration()
+	requireGenerations := func(acme, shop string) {
+		t.Helper()
+		for _, router := range f.routerClients {
+			for org, expected := range map[string]string{"acme": acme, "shop": shop} {
+				response, err := router.Search(f.ctx, org, client.SearchRequest{Query: "*", User: readerUser})
+				require.NoError(t, err)
+				require.Equal(t, expected, response.Generation, org)
+			}
+		}
+	}
+	f.runClientCommand(0, "", "generation", "cutover", newGeneration, "--org", "acme", "--org", "shop")
+	require.Contains(t, f.runClientCommand(0, "", "rollback", "--from", newGeneration, "--org", "acme"), "acme to "+oldGeneration)
+	requireGenerations(oldGeneration, newGeneration)
+	f.runClientCommand(0, "", "generation", "cutover", newGeneration)
+	requireGenerations(oldGeneration, newGeneration)
+	f.runClientCommand(0, "", "generation", "cutover", newGeneration, "--org", "acme")
+	requireGenerations(newGeneration, newGeneration)
+
+	for _, orgs := range []string{"null", "[]", `[""]`} {
+		f.requireStatus(http.StatusBadRequest, rawCommand{method: http.MethodPost, url: f.GetRouterURLs()[0] + "/v1/rollback", body: `{"from": "g2", "if_epoch": 5, "orgs": ` + orgs + "}"})
+	}
+	route, err := f.api.RollBack(f.ctx, client.RollbackRequest{From: newGeneration, Orgs: []string{"shop"}})
+	require.NoError(t, err)
+	require.Equal(t, []client.Pin{{Generation: oldGeneration, Orgs: []string{"shop"}}}, route.Pins)
+	requireGenerations(newGeneration, oldGeneration)
 }

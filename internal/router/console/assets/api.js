@@ -3,7 +3,7 @@
 /**
  * @typedef {{sequence: bigint}} View The page adds sequence, which counts at least the changes that the response shows.
  * @typedef {{generation: string, percent: number, orgs: string[]}} Rollout
- * @typedef {{active: string, previous: ?string, epoch: number, pending_partitions: number[], rollout?: Rollout,
+ * @typedef {{active: string, previous: ?string, epoch: number, pending_partitions: number[], rollout?: Rollout, pins?: {generation: string, orgs: string[]}[],
  *   rollback_target?: string, rolled_back?: boolean, rollback_target_rejected?: boolean} & View} Route
  * @typedef {{name: string, passed: boolean, detail: string, measured: ?number, threshold: number, unit: string}} Check
  * @typedef {{documents_done: number, documents_total: number, bytes_done: number, bytes_total: number, bytes_shared?: number, eta_seconds: ?number}} Progress

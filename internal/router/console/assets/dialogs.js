@@ -166,6 +166,14 @@ export function openCreateDialog(existingNames, sequence) {
 }
 
 /**
+ * @param {string} text
+ * @returns {string[]} Its distinct lines that are not blank.
+ */
+function splitNames(text) {
+  return [...new Set(text.split("\n").map((line) => line.trim()).filter(Boolean))];
+}
+
+/**
  * @param {import("./api.js").Generation} generation
  * @param {Route} route
  */
@@ -185,7 +193,7 @@ export function openCutoverDialog(generation, route) {
   const allowsUnknown = createElement("input", {id: "allow-unknown", type: "checkbox"});
   const unknownLabel = createElement("label", {className: "inline"}, allowsUnknown, "Include the unknown names, in case they are created later");
   /** @type {() => string[]} */
-  const listOrgs = () => orgs.disabled ? [] : [...new Set(String(orgs.value).split("\n").map((line) => line.trim()).filter(Boolean))];
+  const listOrgs = () => orgs.disabled ? [] : splitNames(String(orgs.value));
   /** @type {(unknownOrgs: string[]) => void} */
   const renderOrgs = (unknownOrgs) => {
     orgList.replaceChildren(...listOrgs().map((org) => unknownOrgs.includes(org) ? createBadge(`unknown: ${org}`, "bad") : createBadge(org, "")));
@@ -198,10 +206,16 @@ export function openCutoverDialog(generation, route) {
     orgsLabel.hidden = orgs.disabled = scope.value !== "orgs";
     renderOrgs([]);
   };
+  if (name === route.active) {
+    // A cutover to the active generation only moves the pinned organizations that it names.
+    Object.assign(scope, {value: "orgs", disabled: true});
+    orgs.value = (route.pins ?? []).flatMap((pin) => pin.orgs).join("\n");
+  }
   scope.onchange();
   openDialog(`Cut over to ${name}`, "primary", "Run the gate and switch", getViewSequence(generation, route), [
     createElement("label", {}, "Move", scope), percentLabel, orgsLabel, orgList, unknownLabel,
-    createNote(`Nothing changes unless the gate passes. Organizations already moved stay on ${name}. One rollback returns them all to ${route.active}.`),
+    createNote("Nothing changes unless the gate passes. Pinned organizations move only if they are named." +
+      (name === route.active ? "" : ` Organizations already moved stay on ${name}. One rollback returns them all to ${route.active}.`)),
   ], async (signal, sendChange) => {
     if (!orgs.disabled) readText(orgs, "organization list");
     const names = listOrgs();
@@ -223,10 +237,17 @@ export function openRollbackDialog(route, generations) {
   const [from, target] = route.rollout ? [route.rollout.generation, route.active] : [route.active, route.rollback_target];
   const lag = generations.find(({name}) => name === target)?.lag_seconds;
   const lagNote = lag === undefined ? "whose lag is unknown" : `whose last reported lag is ${formatDuration(lag)}`;
+  const orgs = createElement("textarea", {id: "rollback-orgs", rows: 2});
   openDialog(`Roll back from ${from}`, "danger", `Switch to ${target}`, route.sequence, [
     createElement("p", {}, `Every organization that ${from} answers switches to ${target}, ${lagNote}. ${from} is kept.`),
+    createElement("label", {}, `Or only these organizations, one on each line. They stay on ${target} until a cutover names them.`, orgs),
     createElement("p", {className: "error"}, route.rolled_back ? `${route.previous} has already been rolled back. This is a further switch.` : ""),
-  ], (signal, sendChange) => switchRoute(sendChange, ["rollback"], {from, if_epoch: route.epoch}, signal));
+  ], async (signal, sendChange) => {
+    const names = splitNames(String(orgs.value));
+    const unknownOrgs = await findUnknownOrgs(names, signal);
+    if (unknownOrgs.length > 0) throw new Error(`Nothing was switched. Unknown organizations: ${unknownOrgs.join(", ")}. Names are case-sensitive, one on each line.`);
+    await switchRoute(sendChange, ["rollback"], {from, orgs: names.length > 0 ? names : undefined, if_epoch: route.epoch}, signal);
+  });
 }
 
 /**

@@ -22,16 +22,17 @@ const cards = new Map();
 
 /** @param {Route} route */
 export function renderRoute(route) {
-  const {active, rollback_target: rollbackTarget, rollout, pending_partitions: pendingPartitions} = route;
+  const {active, rollback_target: rollbackTarget, rollout, pins = [], pending_partitions: pendingPartitions} = route;
   // After a rollback, the target is the generation that was rejected. Only a cutover returns to it.
   const hasRollbackTarget = rollbackTarget && !route.rollback_target_rejected;
   const percent = rollout?.percent ?? 0;
-  const shares = [percent > 0 && `${percent}%`, rollout?.orgs.length && `${rollout.orgs.length} named`].filter(Boolean).join(" and ");
+  const shares = [percent > 0 && `${percent}%`, rollout?.orgs.length && `${rollout.orgs.length} named`].filter(Boolean).join(" and ") || "no organization";
   const [activeBar, rolloutBar] = [findElement("#route-active"), findElement("#route-rollout")];
-  activeBar.textContent = `${active} · ${rollout ? "all other" : "all"} organizations`;
+  activeBar.textContent = `${active} · ${rollout || pins.length > 0 ? "all other" : "all"} organizations`;
   activeBar.style.flexGrow = 100 - percent;
   Object.assign(rolloutBar, {hidden: !rollout, textContent: `${rollout?.generation} · ${shares}`});
-  findElement("#route-orgs").replaceChildren(...(rollout?.orgs ?? []).map((org) => createBadge(org, "accent")));
+  findElement("#route-orgs").replaceChildren(...(rollout?.orgs ?? []).map((org) => createBadge(org, "accent")),
+    ...pins.flatMap(({generation, orgs}) => orgs.map((org) => createBadge(`${org} pinned to ${generation}`, ""))));
   findElement("#route-bar").hidden = false;
   rolloutBar.style.flexGrow = percent;
   findElement("#route-summary").textContent = [
@@ -130,17 +131,19 @@ function updateStatus({element, samples}, {state, paused, progress, disk_bytes: 
 function updateActions(element, generation, route) {
   const {id, name, state, paused} = generation;
   const [isActive, isRolledOut, isRollbackTarget] = [route.active, route.rollout?.generation, route.rollback_target].map((other) => other === name);
+  const hasPins = (route.pins ?? []).some((pin) => pin.generation === name);
+  const hasOtherPins = (route.pins ?? []).some((pin) => pin.generation !== name);
   findElement(".actions", element).hidden = false;
   const [output, verify, pause] = [".gate", ".verify", ".pause"].map((selector) => findElement(selector, element));
   findElement(".role", element).textContent = isRolledOut ? "being rolled out"
     : route.rolled_back && route.previous === name || isRollbackTarget && route.rollback_target_rejected ? "rolled back"
-    : isRollbackTarget ? "rollback target" : "";
+    : isRollbackTarget ? "rollback target" : hasPins && !isActive ? "answers pinned organizations" : "";
   const refusal = route.rollout && !isRolledOut ? `Complete the rollout of ${route.rollout.generation}, or roll it back, first.` : "";
   Object.assign(findElement(".cut-over", element), {
-    hidden: isActive, disabled: state !== "ready" || refusal !== "", title: refusal, onclick: () => openCutoverDialog(generation, route),
+    hidden: isActive && !hasOtherPins, disabled: state !== "ready" && !isActive || refusal !== "", title: refusal, onclick: () => openCutoverDialog(generation, route),
   });
-  Object.assign(findElement(".drop", element), {hidden: isActive || isRolledOut, onclick: () => openDropDialog(generation, route)});
-  Object.assign(pause, {hidden: isActive || isRolledOut || isRollbackTarget, textContent: paused ? "Resume" : "Pause"});
+  Object.assign(findElement(".drop", element), {hidden: isActive || isRolledOut || hasPins, onclick: () => openDropDialog(generation, route)});
+  Object.assign(pause, {hidden: isActive || isRolledOut || isRollbackTarget || hasPins, textContent: paused ? "Resume" : "Pause"});
   pause.onclick = () => runAction(pause, output, async () => {
     await callApi("POST", ["generations", name, paused ? "resume" : "pause"], undefined, {parameters: {if_id: `${id}`}, sequence: getViewSequence(generation, route)});
     document.dispatchEvent(new Event("cluster-change"));
