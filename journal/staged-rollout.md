@@ -24,6 +24,19 @@ undoing a 10% trial of `g3` forgot `g1`. Rollback from `g2` was then refused, an
 the rollback target apart from the withdrawn generation, which is only displayed and used to recognize a retry
 (`TestUndoneRolloutKeepsRollbackTarget`). The history checker could not have found this, since the workload switches between two generations.
 
+## A rollback for some organizations
+
+One customer's bad results forced the rollback of a whole stage. The route now holds *pins*: lists of organizations, each with the
+generation that answers them. The home partition evaluates them before the rollout, so the promise of a switch needed no new protocol.
+
+| Rejected, without building it | Why |
+| --- | --- |
+| A list of exclusions in the rollout | It ends with the rollout, so the full cutover would move the customer after all, and it cannot undo a full cutover. |
+| A rollout back to the previous generation | The route has one rollout, so one customer would block every stage of the next generation. |
+
+The recovery of a lost cluster map reads the route from the partitions, but does not replay a pin that none of them had logged.
+The history checker's workload does not pin; `TestRollbackOfOneOrganization*` and the controller's tests cover it.
+
 ## Checking
 
 The checker's route rules now apply to each organization. They trust the route in a reply, so a server that moved too many organizations and
