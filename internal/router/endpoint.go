@@ -88,7 +88,7 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "POST", pattern: generationPattern + "/resume", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleResumeGeneration, queryNames: []string{"if_id"}},
 	{method: "POST", pattern: generationPattern + "/verify", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleVerifyGeneration, isLongRunning: true},
 	{method: "POST", pattern: generationPattern + "/cutover", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleCutover, maxBodyBytes: maxSearchBodyBytes, isLongRunning: true},
-	{method: "POST", pattern: "/v1/rollback", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleRollback, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
+	{method: "POST", pattern: "/v1/rollback", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleRollback, maxBodyBytes: maxSearchBodyBytes, isLongRunning: true},
 	{method: "POST", pattern: "/v1/estimate", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleEstimate, maxBodyBytes: maxSearchBodyBytes, isLongRunning: true},
 	{method: "POST", pattern: "/v1/compare", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleCompare, maxBodyBytes: maxCompareBodyBytes, isLongRunning: true},
 	{method: "GET", pattern: "/v1/queries/recent", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleListRecentQueries, returnsQueries: true},
