@@ -6,6 +6,6 @@
 
 **Cause** Recent texts are durable only in the log. The removal stops the replica before it has replayed that, and the offer reads only the store.
 
-**Fix** Open: not reached. [Both deletions would have to wait for the replay and a flush](../last-intact-text.md#decision-offer-the-texts-that-are-known-to-be-damaged).
+**Fix** [The node keeps the texts that its peers need](../last-intact-text.md#keeping-only-the-texts-that-are-needed).
 
-**Test** The script, an expected failure. Its control stops the node with SIGTERM.
+**Test** The script, and `TestDiscardedDataSuppliesATextWhoseDamageIsUnknown`. Its control stops the node with SIGTERM.

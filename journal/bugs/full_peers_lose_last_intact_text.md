@@ -6,6 +6,6 @@
 
 **Cause** A repair needs space in a text file, and the sender only logs its failure.
 
-**Fix** Open: not reached. [A complete design](../last-intact-text.md#what-a-complete-fix-needs) was not built.
+**Fix** [The node keeps the texts that its peers need](../last-intact-text.md#keeping-only-the-texts-that-are-needed).
 
-**Test** The script, an expected failure. In its control, the disks have space.
+**Test** The script. In its control, the disks have space.

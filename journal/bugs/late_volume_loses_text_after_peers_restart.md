@@ -6,6 +6,6 @@
 
 **Cause** Before a deletion, a node sends only the texts that its peers have found unreadable since their start.
 
-**Fix** Open: tried and failed. [Two attempts](../last-intact-text.md#attempts) to fetch from the returning copy failed, and the third change leaves this case. [A complete design](../last-intact-text.md#what-a-complete-fix-needs) was not built.
+**Fix** [The node keeps the texts that its peers need](../last-intact-text.md#keeping-only-the-texts-that-are-needed).
 
-**Test** The script, an expected failure. In its control, the third node stays down instead of starting without its volume.
+**Test** The script, and `TestUnreadableTextIsListedAfterARestart`. In its control, the third node stays down instead of starting without its volume.
