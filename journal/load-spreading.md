@@ -78,14 +78,14 @@ A node with 8 cores let one organization hold 6 slots, to leave a thread for the
 The busiest node held an estimated 6.7 slots for 2.5 cores of searching. At the full load a partition of the largest organization needed about 7 cores, on one node, and each of its queries needs every partition. So it alone was refused.
 Why the guest's kernel left a core idle beside waiting threads is not known.
 
-An organization may now hold all slots but one. A slice beyond three quarters of the threads first waits for a poll of the network, which Go makes once a thread has nothing else to run.
+An organization may now hold all slots but one. A slice beyond three quarters of the threads first waits for a poll of the network, which Go makes once a thread has nothing else to run. At first a slice also counted as beyond that share beside others that were waiting for a poll, so under a queue all of them waited.
 
 ## Hedges
 
 One function now decides on the hedges of a silent read. **One budget for all of them failed:** without a refill by time, a read behind a replica that answers only probes got no hedge, and failed
 (`TestOverdueReplyIsUsedOnlyIfNoReplicaHasLessLag`). With that refill, 300 routers would add 600 early hedges a second to an overload. So a hedge after 700 ms still takes a token of the other budget.
 
-The detector of congestion stays too. It describes the cluster and not a node, and [ended the lasting overloads](bugs/overload_outlasts_brief_pause.md). So do the requests to a second replica after a stale reply.
+The detector of congestion stays too. It describes the cluster and not a node, and [ended the lasting overloads](bugs/overload_outlasts_brief_pause.md). A stale and an overdue reply now share one state, `heldReply`.
 
 ## The call path
 
