@@ -18,3 +18,15 @@ Cells have the busiest node's time in searches over the mean, its idle cores, an
 
 I expected the ordinary live load to saturate the hot node. It does not, because a search of 100,000 documents costs 0.65 ms here. With 4 organizations, several split by themselves and every node is busy, so that
 setting fails for another reason. `hot` therefore has 20 organizations and the load of 60 cores.
+
+## dabfccc8 fails on it
+
+`bench script --profile hot --documents 500000`, with 8 s at half of the profile's load and 15 s at all of it. Three runs on the idle guest, with new seeds and no violation.
+
+| | Half of the load | All of it |
+| --- | --- | --- |
+| Busiest node's time in searches over the mean | 2.5; 2.9; 2.8 | 2.7; 2.8; 2.7 |
+| Query p99, ms | 42; 50; 86 | **230; 152; 236** |
+| The same for the largest organization | | **311; 182; 300** |
+
+Both partitions of the largest organization were on the same three nodes. So spreading over replicas alone leaves the ratio near 2.5, and the profile tests readers too.

@@ -43,6 +43,8 @@ Replicas need not agree on the end of a batch. A follower that is first asks the
 Queries 4 s after the load had a p99 of 19 to 22 ms with either version. **An organization that is being searched gains nothing:** `bench grow` with 400,000 short documents and 20 queries a second took 76 CPU-seconds with both,
 and had 14 and 23 stale answers of about 800. That case needs one of the first two options.
 
+On those 3 cores, a fifth of the time is now idle. Goroutine dumps showed 4.3 of the 8 requests waiting for the router's only parser, since a router with two processors leaves one to small requests.
+
 ## What was left alone
 
 - The JSON library takes 4.5% of a load, and reads each body twice. A prototype that unescapes bodies itself saved 3 s a GB, but repeats the library's validation.
