@@ -87,11 +87,19 @@ def measure_opensearch(url: str, name: str, judged: JudgedSet) -> None:
     connection.send_request("DELETE", f"/{name}", [])
 
 
-def measure_genswitch(binary: str, name: str, judged: JudgedSet, schemes: list[str]) -> None:
-    with start_cluster(binary) as cluster:
-        cluster.run_command("import", "--org", name, "-", lines=({"version": 1, "acl": READER_ACL} | document for document in judged.documents))
+def measure_genswitch(binary: str, name: str, judged: JudgedSet, schemes: list[str], table_partition_count: int | None, late_share: float) -> None:
+    """With table_partition_count, scores come from a table of statistics, which lacks the last late_share of the documents."""
+    flags = ["--node-flag=--table-documents=1", f"--split-org={name}={table_partition_count}"] if table_partition_count else []
+    puts = [{"version": 1, "acl": READER_ACL} | document for document in judged.documents]
+    early_count = len(puts) - int(late_share * len(puts))
+    with start_cluster(binary, *flags) as cluster:
+        cluster.run_command("import", "--org", name, "-", lines=puts[:early_count])
         for scheme in schemes:
             cluster.run_command("rebuild", "--scheme", scheme, "--name", "judged")
+            cluster.run_command("import", "--org", name, "-", lines=puts[early_count - 1:])
+            profile = cluster.run_search(name, {"query": "the", "generation": "judged", "profile": True})["profile"]
+            if ("statistics" in profile) != bool(table_partition_count):
+                raise RuntimeError(f"table_partition_count is {table_partition_count}, but the statistics are {profile.get('statistics')}")
             print_row(f"{name} {scheme}", judged.queries, functools.partial(search_genswitch, cluster, name))
             cluster.run_command("generation", "drop", "judged")
 
@@ -105,6 +113,8 @@ def main() -> None:
     parser.add_argument("--sets", nargs="+", choices=PRESETS, default=list(PRESETS))
     parser.add_argument("--schemes", nargs="+", help="presets or JSON objects (default: the preset of each set's language)")
     parser.add_argument("--tuning", action="store_true", help="use the odd-numbered queries instead of the even-numbered ones")
+    parser.add_argument("--table", type=int, metavar="PARTITIONS", help="score from a table of statistics, sampled from the first of so many partitions")
+    parser.add_argument("--late-share", type=float, default=0, help="load this share of the documents after the first scheme's table is built")
     options = parser.parse_args()
     print(*(f"{heading:>10}" for heading in ("correct", "+ typos", "misspelled", "+ typos")))
     for name in options.sets:
@@ -113,7 +123,7 @@ def main() -> None:
         if options.opensearch:
             measure_opensearch(options.opensearch, name, judged)
         else:
-            measure_genswitch(options.genswitch, name, judged, options.schemes or [PRESETS[name]])
+            measure_genswitch(options.genswitch, name, judged, options.schemes or [PRESETS[name]], options.table, options.late_share)
 
 
 if __name__ == "__main__":

@@ -35,7 +35,7 @@ cluster.json. SIGINT or SIGTERM stops the processes. One that dies is reported, 
 			if _, err := parseRepositoryURLs("--backup-root", backupRootURLs...); err != nil {
 				return err
 			}
-			config.NodeArguments = []string{"--backup-root", strings.Join(backupRootURLs, ",")}
+			config.NodeArguments = append(config.NodeArguments, "--backup-root", strings.Join(backupRootURLs, ","))
 			return runCluster(output, config)
 		},
 	}
@@ -44,6 +44,8 @@ cluster.json. SIGINT or SIGTERM stops the processes. One that dies is reported, 
 	command.Flags().IntVar(&config.NodeCount, "nodes", localcluster.DefaultNodeCount, "number of data nodes")
 	command.Flags().IntVar(&config.RouterCount, "routers", localcluster.DefaultRouterCount, "number of routers")
 	command.Flags().IntVar(&config.BasePort, "base-port", defaultBasePort, "first of the consecutive ports, routers first; 0 chooses free ports")
+	command.Flags().StringArrayVar(&config.NodeArguments, "node-flag", nil, "for benchmarks: an extra `FLAG` for every node")
+	command.Flags().Lookup("node-flag").Hidden = true
 	command.Flags().StringSliceVar(&backupRootURLs, "backup-root", []string{"file:///"}, backupRootUsage)
 	markFlagsRequired(command, "data-dir")
 	output = registerJSONFlag(command)
