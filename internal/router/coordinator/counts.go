@@ -76,6 +76,21 @@ func (c *countSums) addToPage(page *pb.SearchResponse) error {
 	return nil
 }
 
+// mergeAnswersAndCounts is mergeAnswers of all parts, with the counts that the query asks for.
+func (s *Search) mergeAnswersAndCounts() (*pb.SearchResponse, error) {
+	page := s.mergeAnswers(s.parts)
+	if !s.query.CountTotal {
+		return page, nil
+	}
+	sums := newCountSums(s.query)
+	for _, p := range s.parts {
+		if err := sums.takeCounts(p.answer); err != nil {
+			return nil, err
+		}
+	}
+	return page, sums.addToPage(page)
+}
+
 // scoreAndCount is scoreParts for a query with a total. Every partition may list every value of a facet, so the answers of one
 // node can exceed a message although their sum is small. Fewer partitions then count at a time.
 func (s *Search) scoreAndCount(parts []*part, principals *pb.Principals) (*pb.SearchResponse, error) {

@@ -28,8 +28,10 @@ func (s *Search) scoreWithGuess(homeTokens *replicaTokens) (home *pb.SearchRespo
 	if guessed == nil {
 		return nil, false, nil
 	}
-	request := s.buildScoreRequest(s.parts, principals, new(0.0))
-	request.Search, request.IsGuess, s.ExtraRound = guessed, true, ExtraGuess
+	request := s.buildScoreRequest(s.parts, principals, nil)
+	if request.Search, request.IsGuess, s.ExtraRound = guessed, true, ExtraGuess; s.isRanked() {
+		request.MinScore = new(0.0)
+	}
 	home, others, err := s.requestHome(request)
 	if slices.ContainsFunc(guessErrorCodes, func(code apierror.Code) bool { return apierror.HasCode(err, code) }) {
 		return nil, false, nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/parser"
 )
@@ -29,10 +30,11 @@ const (
 var ExtraRoundNames = [...]string{"none", "texts", "user", "guess", "threshold", "statistics"}
 
 // FindPageFromTable answers the query of an organization that has a table of statistics, usually with one call for each partition.
-// Unless s.Guesser has a guess, the home partition resolves the user and scores first. It returns neither a page nor an error if FindPage of a new Search must
-// answer instead: for other queries, and if the user's memberships change. guessedGenerationID is that of FindPage.
+// Unless s.Guesser has a guess, the home partition resolves the user and scores first. It returns neither a page nor an error
+// if FindPage of a new Search must answer instead: if the partitions must agree on the query's expansion, for a total or a sort
+// without a right guess, and if the user's memberships change. guessedGenerationID is that of FindPage.
 func (s *Search) FindPageFromTable(memory *Memory, guessedGenerationID uint64) (*pb.SearchResponse, error) {
-	if q := s.query; q.CountTotal || q.Sort != nil || q.Statistics == nil && (q.CorrectsTypos || parser.MayHaveCondition(q)) {
+	if q := s.query; s.needsBatches() || q.Statistics == nil && (q.CorrectsTypos || parser.MayHaveCondition(q)) {
 		return nil, nil
 	}
 	// These positions are committed before the home partition's barrier begins.
@@ -67,17 +69,29 @@ func (s *Search) FindPageFromTable(memory *Memory, guessedGenerationID uint64) (
 	return page, nil
 }
 
-// scoreFromTable returns the page of all partitions' answers, or nil if the home partition has no table.
+// needsBatches reports whether the answers of all partitions together may be too large.
+func (s *Search) needsBatches() bool {
+	q := s.query
+	return q.CountTotal && q.GroupBy != "" || q.Sort != nil && len(s.parts)*int(q.Limit)*attribute.MaxSortKeyBytes > maxBatchKeyBytes
+}
+
+// isRanked reports whether partitions may skip the matches below a threshold.
+func (s *Search) isRanked() bool { return !s.query.CountTotal && s.query.Sort == nil }
+
+// scoreFromTable returns the page of all partitions' answers, or nil.
 func (s *Search) scoreFromTable(tokens []replicaTokens) (*pb.SearchResponse, error) {
 	s.sample = &pb.PageSample{}
 	home, areOthersValid, err := s.scoreWithGuess(&tokens[0])
-	if home == nil && err == nil {
+	if err == nil && !s.isRanked() && !areOthersValid {
+		// Any recent ACL would cost a third round, which FindPage avoids.
+		return nil, nil
+	} else if home == nil && err == nil {
 		home, _, err = s.requestHome(s.buildScoreRequest(s.parts[:1], nil, nil))
 	}
 	if home == nil || err != nil {
 		return nil, err
 	} else if areOthersValid {
-		return s.mergeAnswers(s.parts), nil
+		return s.mergeAnswersAndCounts()
 	}
 	s.sample = &pb.PageSample{KeyShare: s.measureKeyShare(s.parts[:1])}
 	for _, hit := range home.Hits {
@@ -107,12 +121,12 @@ func (s *Search) requestHome(request *pb.ScoreRequest) (home *pb.SearchResponse,
 	return home, answers[1:], s.acceptScores(s.parts[0], home)
 }
 
-// precedesTokens reports whether the hits of page, and the ACLs that have kept documents off it, were last written at or before tokens.
+// precedesTokens reports whether the hits of page, the counted documents and the ACLs that have kept documents off it, were last written at or before tokens.
 // They were then unchanged from the start of the search until their partitions' barriers, and the principals were current at an instant in between.
 func (s *Search) precedesTokens(page *pb.SearchResponse, tokens []replicaTokens) bool {
 	for i := 1; i < len(s.parts); i++ {
 		p := s.parts[i]
-		written := p.answer.RejectionTimestamp
+		written := max(p.answer.RejectionTimestamp, p.answer.CountTimestamp)
 		for _, hit := range p.listPageHits(page) {
 			written = max(written, hit.WriteTimestamp)
 		}

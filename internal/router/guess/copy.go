@@ -115,7 +115,8 @@ func (g Guesser) GuessSearch(query *pb.SearchRequest) (*pb.SearchRequest, *pb.Pr
 		postingCount += frequency
 	}
 	principals := g.resolveUser(query.User)
-	if principals == nil || g.partitionCount >= minHomeFirstPartitions && postingCount >= minHomeFirstPostings {
+	usesThreshold := !query.CountTotal && query.Sort == nil
+	if principals == nil || usesThreshold && g.partitionCount >= minHomeFirstPartitions && postingCount >= minHomeFirstPostings {
 		return nil, nil
 	}
 	return query, principals

@@ -49,7 +49,11 @@ func TestSearchesFromATableEqualTheReferenceAndEachOther(t *testing.T) {
 	guessed, homeFirst := f.newOrganization("guessed"), f.newOrganization("home-first")
 	homeFirst.preventGuesses()
 	for _, o := range []*organization{guessed, homeFirst} {
-		o.loadDocuments(600)
+		o.writeRange(0, 600, func(index int) client.Operation {
+			put := o.newPut(formatID(index))
+			put.Attributes = client.Attributes{"priority": index % 5}
+			return put
+		})
 		o.writeRange(0, 40, o.newChange)
 	}
 	// The tables of the new generation have seen all documents, and so are not replaced.
@@ -59,16 +63,30 @@ func TestSearchesFromATableEqualTheReferenceAndEachOther(t *testing.T) {
 		for _, request := range sampleQueries {
 			request.Passages, request.TitleHighlights = 1, true
 			response := o.waitForRounds(f.api, request, rounds)
-			request.Total, request.Profile = true, true
-			counted := o.searchUntilFresh(f.api, request)
-			require.Equal(t, api.RoundStatistics, counted.Profile.Rounds[0].Name)
-			require.Equal(t, counted.Hits, response.Hits)
-
-			request.Total, request.Cursor = false, counted.NextCursor
+			o.requireEqualAfterStatistics(request, response)
+			request.Cursor = response.NextCursor
 			o.waitForRounds(f.api, request, rounds)
 		}
 		o.requireActiveAnswers(newGeneration)
 	}
+	byPriority := &client.Sort{Attribute: "priority", Order: client.OrderDescending}
+	for _, request := range []client.SearchRequest{
+		{Query: "reset vpn", Total: true, Facets: []string{"priority"}},
+		{Query: "printer", Sort: byPriority, Attributes: []string{"priority"}},
+		{Query: "*", Sort: byPriority, Total: true, Filter: map[string]any{"priority": map[string]any{"lt": 3}}},
+	} {
+		guessed.requireEqualAfterStatistics(request, guessed.waitForRounds(f.api, request, guessedRounds))
+	}
+}
+
+// requireEqualAfterStatistics compares response with the answer of the rounds that any search can take. No word of request has a typo.
+func (o *organization) requireEqualAfterStatistics(request client.SearchRequest, response *client.SearchResponse) {
+	o.t.Helper()
+	request.Typos, request.Profile = client.TyposAuto, true
+	expected := o.searchUntilFresh(o.api, request)
+	require.Equal(o.t, api.RoundStatistics, expected.Profile.Rounds[0].Name)
+	require.NotEmpty(o.t, expected.Hits)
+	require.Equal(o.t, []any{expected.Hits, expected.Total, expected.Facets}, []any{response.Hits, response.Total, response.Facets})
 }
 
 // Each change goes through another router than the searches, whose copy is then wrong.

@@ -90,9 +90,13 @@ func runHomeFirst(t *testing.T, defects replicaDefects, query *pb.SearchRequest,
 func TestHomeFirstKeepsEveryProperty(t *testing.T) {
 	for name, query := range map[string]*pb.SearchRequest{
 		"first page": {User: "u", Limit: 2},
+		"total":      {User: "u", Limit: 2, CountTotal: true},
 		"cursor":     {User: "u", Limit: 2, GenerationId: 1, Statistics: &pb.Statistics{TableId: 1}, After: &pb.SearchAfter{}},
 	} {
 		for _, guesses := range []bool{false, true} {
+			if query.CountTotal && !guesses {
+				continue
+			}
 			t.Run(fmt.Sprintf("%s, guesses=%t", name, guesses), func(t *testing.T) {
 				if t.Parallel(); guesses {
 					testcluster.MarkLongTest(t)
