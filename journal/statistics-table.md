@@ -16,3 +16,60 @@ organization 3.8 rounds, 40 calls and 18 barriers. Counting, mostly of dead post
 
 Requests already carried their statistics to the other partitions and into cursors, so the engine, later pages and `explain` did not change.
 The price is that a search must hear from the home partition, or have a copy of its table, before the others can score.
+
+## Which organizations, and when
+
+| Rule | Reason |
+| --- | --- |
+| From 5,000 documents in the home partition, split or not | That is the sample. Smaller organizations are cheap to count, and their scores stay exact. At 6 TB about a fifth of 40,000 organizations would have tables (an estimate from Zipf's law). |
+| One table for each index, not for each generation | A change of the scorer shares the index, and stays instant. |
+| The leader builds it; a follower does after 0.5 s | No cutover waits for one machine. The operation names the table that it replaces, so the first of two wins. |
+| Replaced at once when the number of documents doubles or halves; otherwise a check every 10 s looks for a tenth | With a table for each tenth of growth, tables took 6% of a bulk load's CPU time. |
+
+## Building it
+
+The builder reads dictionaries and term headers, and no postings. Headers include deleted documents, so each segment counts by its share of live ones.
+It takes every *n*-th segment, since a segment holds the texts of one period, and the first ones alone would miss a new product's name.
+
+| `BenchmarkBuildStatisticsTable`: 100,000 synthetic documents, 20 segments, 64,726 terms; one run on a busy machine | Time | Allocated |
+| --- | --- | --- |
+| One hash map of all terms | 489 ms | 42 MB |
+| **256 buckets by hash, each summed within the CPU cache** | 192 ms | 115 MB |
+
+With the map and a sample of 200,000, tables took 1.3 CPU-seconds for each GB of a rebuild, at its very end. The sample is now 100,000 too.
+
+**A wrong guess:** I scaled chunk frequencies by the ratio of documents. Deleted documents can be longer than live ones, so "the" was in 214 of 209 chunks.
+The engine tolerates that and the reference did not, so three of eight `chaos` seeds failed (9103, 9104, 9108). Chunks now have their own scale, no estimate exceeds its total, and those seeds pass.
+
+## Relevance
+
+nDCG@10 from `judged_sets.py --table`, with the presets. These sets are far below 5,000 documents, so the floor and the sample cost more than they do in use.
+
+| Statistics | Cranfield, 1,400 documents | XQuAD, 240: English | German | Chinese |
+| --- | --- | --- | --- | --- |
+| Exact | 0.3863 | 0.9707 | 0.9399 | 0.9613 |
+| **Table** | 0.3864 | 0.9688 | 0.9360 | 0.9591 |
+| Built before the last 9% were loaded | 0.3895 | 0.9683 | 0.9372 | 0.9575 |
+| From a quarter: 350 or 60 documents | 0.3831 | 0.9614 | 0.9233 | 0.9527 |
+| A floor of 8 occurrences in place of 4 | 0.3851 | 0.9673 | 0.9314 | 0.9559 |
+| Of 16 | 0.3862 | 0.9608 | 0.9267 | 0.9528 |
+| Of 32 | 0.3848 | 0.9542 | 0.9046 | 0.9515 |
+
+The table loses at most 0.4%, also when it is outdated. A sample of 350 loses 0.8%, and one of 60 up to 1.8%. No judged set of over 5,000 documents was available.
+
+## Checking estimates
+
+A reference cannot recompute a sampled table, so a profiled search reports the values that it used, and the reference scores with them. The checker also requires that all answers agree on each table,
+that later pages use the first page's values, and that mean lengths and the median frequent term are within a factor of 1.5 of the true counts. A search that reports no table must equal the exact counts.
+
+## Not built: hiding one document
+
+A user can still learn from scores whether a word is in a document that they cannot read. Small organizations count exactly. In a table, one document with a word in four chunks passes the floor,
+and so do three planted documents and a hidden one, though only after a tenth of the corpus has changed. Apply does not check a table, so the remaining steps need no new format:
+
+1. Give every organization a table. Without one, all terms would have one frequency. A small split organization must then sample further partitions, and many tables should share a record.
+2. Count documents, and not chunks, toward the floor. `Postings.DocumentCount` is exact only from 32 occurrences on, so terms near the floor need their positions.
+3. Add one offset for each term to its count, from a secret that outlasts refreshes, and then round to coarse steps. One offset for all steps keeps planted documents from averaging it away. Round the totals too.
+4. Make every test that compares scores take them from the profile, as the history checker does.
+
+The rows above bound the floor: 8 costs up to 0.9% at 240 documents, and 16 up to 1.4%. With an offset that is uniform in 0 to 7, planting would still expose about one word in eight.
