@@ -3,6 +3,7 @@ package deploy
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -45,6 +46,29 @@ func TestReleaseArchiveHasEveryDirectoryOfDeploy(t *testing.T) {
 	for _, entry := range entries {
 		if entry.IsDir() {
 			require.Contains(t, strings.Split(string(copied[1]), ","), entry.Name())
+		}
+	}
+}
+
+func TestLinksOfManualResolveInReleaseArchive(t *testing.T) {
+	script, err := os.ReadFile("build_release.sh")
+	require.NoError(t, err)
+	root := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(root, "deploy"), 0o755))
+	copying := exec.CommandContext(t.Context(), "bash", "-ec", strings.Join(regexp.MustCompile(`(?m)^  cp .*$`).FindAllString(string(script), -1), "\n"))
+	copying.Dir, copying.Env = "..", append(os.Environ(), "staging_directory="+root, "name=.")
+	output, err := copying.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	pages, err := filepath.Glob(filepath.Join(root, "docs", "*.md"))
+	require.NoError(t, err)
+	require.NotEmpty(t, pages)
+	for _, page := range append(pages, filepath.Join(root, "README.md"), filepath.Join(root, "CHANGELOG.md")) {
+		text, err := os.ReadFile(page)
+		require.NoError(t, err)
+		for _, link := range regexp.MustCompile(`\]\(([\w./-]+)[#)]`).FindAllStringSubmatch(string(text), -1) {
+			if _, err := os.Stat(filepath.Join(filepath.Dir(page), link[1])); err != nil {
+				t.Errorf("%s links to %s, which is not in the archive", filepath.Base(page), link[1])
+			}
 		}
 	}
 }
