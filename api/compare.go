@@ -1,6 +1,9 @@
 package api
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"time"
+)
 
 // MaxComparedQueries limits the queries of one comparison.
 const MaxComparedQueries = 10_000
@@ -19,6 +22,17 @@ type ComparedQuery struct {
 	Filter           json.RawMessage `json:"filter,omitempty"`
 	Sort             *Sort           `json:"sort,omitempty"`
 	MinMatchingWords int             `json:"min_matching_words,omitzero"`
+	GroupBy          string          `json:"group_by,omitempty"`
+	// The fields from Limit to RangeFacets affect only the latency, since the first 10 hits are compared.
+	Limit           int             `json:"limit,omitzero"`
+	Snippets        *bool           `json:"snippets,omitempty"`
+	Passages        int             `json:"passages,omitzero"`
+	TitleHighlights bool            `json:"title_highlights,omitzero"`
+	Attributes      []string        `json:"attributes,omitempty"`
+	Total           bool            `json:"total,omitzero"`
+	Facets          []string        `json:"facets,omitempty"`
+	FacetLimit      int             `json:"facet_limit,omitzero"`
+	RangeFacets     json.RawMessage `json:"range_facets,omitempty"`
 	// Judgments has grades by document ID. A document is relevant if its grade is above 0.
 	Judgments map[string]int `json:"judgments,omitempty"`
 }
@@ -39,7 +53,7 @@ type Comparison struct {
 	// those that did not start within 40 s.
 	QueryCount   int `json:"query_count"`
 	SkippedCount int `json:"skipped_count"`
-	// OverlapAt10 is the mean share of common hits, or nil if no query had any hit.
+	// OverlapAt10 is the mean share of common hits, or with GroupBy of common groups. It is nil if no query had any hit.
 	OverlapAt10        *float64      `json:"overlap_at_10"`
 	TopHitChangedCount int           `json:"top_hit_changed_count"`
 	NewlyEmptyCount    int           `json:"newly_empty_count"`
@@ -76,7 +90,7 @@ type RelevanceLoss struct {
 	Candidate RelevanceMeasures `json:"candidate"`
 }
 
-// GenerationSummary describes the answers of one generation in a comparison.
+// GenerationSummary describes the answers of one generation.
 type GenerationSummary struct {
 	Generation      string  `json:"generation"`
 	EmptyCount      int     `json:"empty_count"`
@@ -103,4 +117,20 @@ type OrgChange struct {
 // RecentQueries is one router's sample of queries, newest first.
 type RecentQueries struct {
 	Queries []ComparedQuery `json:"queries"`
+}
+
+// QuerySummary counts the searches that have been answered under one route. It omits later pages, and searches that name a generation.
+type QuerySummary struct {
+	Epoch uint64 `json:"epoch"`
+	// Since is when counting began: at the first search or summary after the router had started and had learned of the route.
+	Since time.Time `json:"since"`
+	// Generations is sorted by name.
+	Generations []GenerationTraffic `json:"generations"`
+}
+
+// GenerationTraffic counts the searches that one generation has answered. Its latencies are those of the last 1,000.
+type GenerationTraffic struct {
+	GenerationSummary
+	SearchCount int `json:"search_count"`
+	StaleCount  int `json:"stale_count"`
 }

@@ -27,7 +27,7 @@ var bodyTypes = map[string]any{
 	"EstimateRequest": EstimateRequest{}, "Estimate": Estimate{},
 	"CreateGeneration": CreateGenerationRequest{}, "Generations": GenerationList{}, "Verification": Verification{},
 	"Cutover": CutoverRequest{}, "Rollback": RollbackRequest{}, "Route": Route{},
-	"RecentQueries": RecentQueries{}, "CompareRequest": CompareRequest{}, "Comparison": Comparison{},
+	"RecentQueries": RecentQueries{}, "QuerySummary": QuerySummary{}, "CompareRequest": CompareRequest{}, "Comparison": Comparison{},
 	"Synonyms": Synonyms{}, "SimilarRequest": SimilarRequest{}, "ExplainRequest": ExplainRequest{}, "Explanation": Explanation{}, "AnalyzeRequest": AnalyzeRequest{}, "Analysis": Analysis{},
 	"CreateToken": CreateTokenRequest{}, "CreateUserToken": CreateUserTokenRequest{}, "TokenList": TokenList{},
 	"AttributeUpdate": AttributeUpdate{}, "MemberList": MemberList{}, "GroupList": GroupList{},

@@ -24,6 +24,8 @@ type (
 	RelevanceMeasures       = api.RelevanceMeasures
 	RelevanceLoss           = api.RelevanceLoss
 	ComparedQuery           = api.ComparedQuery
+	QuerySummary            = api.QuerySummary
+	GenerationTraffic       = api.GenerationTraffic
 	Comparison              = api.Comparison
 	Condition               = api.Condition
 	CreateGenerationRequest = api.CreateGenerationRequest

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -60,6 +61,29 @@ func newGenerationCompareCommand() *cobra.Command {
 	})
 }
 
+func newGenerationTrafficCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "traffic",
+		Short: "Show each generation's latency, stale answers and empty results since the route last changed",
+		Args:  cobra.NoArgs,
+	}
+	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
+		summary, err := call.client.GetQuerySummary(ctx)
+		if err != nil {
+			return err
+		}
+		rows := table{{fmt.Sprintf("Epoch %d, since %s", summary.Epoch, summary.Since.Format(time.RFC3339))}, {"GENERATION", "SEARCHES", "EMPTY", "STALE", "P50", "P99"}}
+		for _, row := range summary.Generations {
+			formatCount := func(count int) string { return formatShare(new(float64(count) / float64(row.SearchCount))) }
+			rows = append(rows, []string{formatCell(row.Generation), strconv.Itoa(row.SearchCount), formatCount(row.EmptyCount), formatCount(row.StaleCount),
+				formatLatency(row.P50Milliseconds), formatLatency(row.P99Milliseconds)})
+		}
+		return call.printResult(summary, rows)
+	})
+}
+
+func formatLatency(milliseconds float64) string { return fmt.Sprintf("%.1f ms", milliseconds) }
+
 func formatShare(share *float64) string {
 	if share == nil {
 		return "undefined"
@@ -69,7 +93,6 @@ func formatShare(share *float64) string {
 
 func formatComparison(comparison *client.Comparison) table {
 	before, after := comparison.Baseline, comparison.Candidate
-	formatLatency := func(milliseconds float64) string { return fmt.Sprintf("%.1f ms", milliseconds) }
 	rows := table{
 		{"Queries", fmt.Sprintf("%d compared, %d skipped", comparison.QueryCount, comparison.SkippedCount)},
 		{"Overlap at 10", formatShare(comparison.OverlapAt10)},

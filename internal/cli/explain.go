@@ -24,7 +24,8 @@ func newExplainCommand() *cobra.Command {
 	command.Flags().StringVar(&org, "org", "", "the `ORG` to search")
 	command.Flags().StringVar(&request.User, "user", "", "the `USER` who searches")
 	command.Flags().StringVar(&id, "id", "", "`ID` of the document (default the first hit)")
-	command.Flags().StringVar(&request.Operator, "operator", "", "and (default) or or")
+	command.Flags().StringVar(&request.Syntax, "syntax", "", "operators (default), or plain for pasted text")
+	command.Flags().StringVar(&request.Operator, "operator", "", "and or or (default and, and or with --syntax plain)")
 	command.Flags().StringVar(&request.Generation, "generation", "", "`NAME` of the generation (default the organization's active one)")
 	command.Flags().StringVar(&request.Typos, "typos", "", "off (default) or auto")
 	markFlagsRequired(command, "org", "user")
@@ -32,7 +33,7 @@ func newExplainCommand() *cobra.Command {
 		request.Query = call.arguments[0]
 		if id == "" {
 			found, err := call.client.Search(ctx, org, client.SearchRequest{
-				Query: request.Query, User: request.User, Operator: request.Operator, Typos: request.Typos, Generation: request.Generation, Limit: 1,
+				Query: request.Query, User: request.User, Syntax: request.Syntax, Operator: request.Operator, Typos: request.Typos, Generation: request.Generation, Limit: 1,
 			})
 			if err != nil {
 				return err

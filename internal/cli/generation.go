@@ -18,6 +18,7 @@ func newGenerationCommand() *cobra.Command {
 	children := []*cobra.Command{
 		newGenerationStatusCommand(),
 		newGenerationCompareCommand(),
+		newGenerationTrafficCommand(),
 		newGenerationVerifyCommand(),
 		newGenerationCutoverCommand(),
 		newGenerationUpdateCommand("pause", "Stop indexing a generation", (*client.Client).PauseGeneration),

@@ -28,7 +28,7 @@ type queryFlags struct {
 
 func (f *queryFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar(&f.queriesPath, "queries", "", "`FILE`, or -, with a query on each line: text, or JSON with org, user, query, syntax, operator, typos, filter, sort and min_matching_words")
+	flags.StringVar(&f.queriesPath, "queries", "", "`FILE`, or -, with a query on each line: text, or the JSON body of a search, with org")
 	flags.StringVar(&f.judgmentsPath, "judgments", "", "`FILE` of relevant documents: JSON queries with \"judgments\", or TREC qrels for the IDs of --queries")
 	flags.StringVar(&f.defaults.Org, f.prefix+"org", "", "`ORG` of the file's queries that name none")
 	flags.StringVar(&f.defaults.User, f.prefix+"user", "", "`USER` of the file's queries that name none")

@@ -29,6 +29,14 @@ func (s *server) handleListRecentQueries(ctx context.Context, _ *exchange) (resp
 	return response{body: &api.RecentQueries{Queries: s.sampler.listRecentQueries(ctx)}}, nil
 }
 
+func (s *server) handleGetQuerySummary(ctx context.Context, _ *exchange) (response, error) {
+	current, err := s.routing.WaitForMap(ctx)
+	if err != nil {
+		return response{}, err
+	}
+	return response{body: s.sampler.traffic.BuildSummary(current.Configuration)}, nil
+}
+
 type compareRequestJSON struct {
 	api.CompareRequest
 	Queries comparedQueryList `json:"queries"`
@@ -106,29 +114,33 @@ func parseComparedQueries(queries []api.ComparedQuery) ([]*pb.SearchRequest, err
 	}
 	requests := make([]*pb.SearchRequest, len(queries))
 	for i, query := range queries {
-		body := &searchRequestJSON{
-			SearchRequest: api.SearchRequest{User: query.User, Syntax: query.Syntax, Typos: query.Typos}, Query: &query.Query,
-			Filter: []byte(query.Filter), Limit: new(int64(compare.HitCount)),
-		}
-		if query.Operator != "" {
-			body.Operator = &query.Operator
-		}
-		if sort := query.Sort; sort != nil {
-			body.Sort = &sortJSON{Attribute: sort.Attribute, Order: new(cmp.Or(sort.Order, api.OrderAscending))}
-		}
-		if query.MinMatchingWords != 0 {
-			body.MinMatchingWords = new(int64(query.MinMatchingWords))
-		}
-		request, err := buildSearch(query.Org, body)
+		request, err := buildComparedSearch(query)
 		if err := cmp.Or(identifier.Validate("org", query.Org), err); err != nil {
 			converted := apierror.Convert(err)
 			return nil, apierror.New(converted.Code, "queries[%d]: %s", i, converted.Detail)
 		}
 		// A recent query is cached in one generation only, which would distort the latencies.
-		request.BypassCache = true
+		request.BypassCache, request.Limit = true, max(request.Limit, compare.HitCount)
 		requests[i] = request
 	}
 	return requests, nil
+}
+
+// buildComparedSearch decodes query as the body of a search, so that both accept the same values.
+func buildComparedSearch(query api.ComparedQuery) (*pb.SearchRequest, error) {
+	query.Judgments = nil
+	encoded, err := json.Marshal(query)
+	if err != nil {
+		return nil, err
+	}
+	var body struct {
+		searchRequestJSON
+		Org string `json:"org"`
+	}
+	if err := decodeJSON(encoded, &body); err != nil {
+		return nil, err
+	}
+	return buildSearch(body.Org, &body.searchRequestJSON)
 }
 
 var skippedCodes = []apierror.Code{apierror.Overloaded, apierror.TooLarge, apierror.InvalidRequest, apierror.Restoring}
@@ -148,8 +160,8 @@ func (s *server) collectAnswer(ctx context.Context, template *pb.SearchRequest, 
 		return false, err
 	}
 	answer.Latency = time.Since(start)
-	for _, hit := range reply.Hits {
-		answer.IDs = append(answer.IDs, hit.Id)
+	for _, hit := range reply.Hits[:min(len(reply.Hits), compare.HitCount)] {
+		answer.IDs, answer.Groups = append(answer.IDs, hit.Id), append(answer.Groups, hit.Group)
 	}
 	return !reply.Stale, nil
 }

@@ -1,11 +1,16 @@
 package router
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/router/compare"
@@ -22,42 +27,43 @@ func TestComparisonSkipsRefusedQueryButNotRefusedGeneration(t *testing.T) {
 	}
 }
 
-func TestQueryWithDefaultMinMatchingWordsIsSampled(t *testing.T) {
-	f := startFixture(t, &fakeNode{})
-	f.server.sampler.sampleQuery(&pb.SearchRequest{Org: "o", Query: "printer", MinMatchingWords: 1}, &pb.SearchResponse{GenerationId: 1})
-	require.Len(t, f.server.sampler.sample.ListQueries(time.Now()), 1)
+func TestComparisonRepeatsEveryFieldOfSampledSearch(t *testing.T) {
+	for _, fields := range []string{
+		`"query": "printer jam", "sort": {"attribute": "updated"}`,
+		`"query": "printer jam", "sort": {"attribute": "updated", "order": "desc"}, "filter": null, "limit": null`,
+		`"query": "printer jam", "operator": "or", "min_matching_words": 2, "typos": "auto"`,
+		`"query": "printer \ud83d", "syntax": "plain", "snippets": false, "passages": 3, "title_highlights": true`,
+		`"query": " ", "syntax": "plain", "operator": "and", "filter": {"id":9007199254740993}`,
+		`"query": "printer", "group_by": "ticket", "limit": 25, "attributes": ["status"], "total": true`,
+		`"query": "printer", "facets": ["status"], "facet_limit": 5, "range_facets": {"id": {"ranges": [{"gte": 9007199254740993}]}}`,
+	} {
+		f := startFixture(t, &fakeNode{})
+		x := &exchange{org: "o", claims: &pb.TokenClaims{User: "u", Attributes: []string{"status", "id", "ticket", "updated"}}, body: []byte("{" + fields + "}"), request: httptest.NewRequest(http.MethodPost, "/", nil)}
+		expected, _, err := f.server.parseSearch(x)
+		require.NoError(t, err, fields)
+		f.server.sampler.sampleQuery(x, expected, &pb.SearchResponse{GenerationId: 1})
+		requests, err := parseComparedQueries(f.server.sampler.sample.ListQueries(time.Now()))
+		require.NoError(t, err, fields)
+		require.Len(t, requests, 1)
+		expected.BypassCache, expected.AttributeScope = true, nil
+		require.True(t, expected.EqualVT(requests[0]), "%v\n%v", expected, requests[0])
+	}
 }
 
-func TestComparisonRepeatsSortAndMinMatchingWordsOfSampledQuery(t *testing.T) {
-	for name, query := range map[string]*pb.SearchRequest{
-		"ascending":          {Sort: &pb.Sort{Attribute: "updated"}},
-		"descending":         {Sort: &pb.Sort{Attribute: "updated", Descending: true}},
-		"min_matching_words": {MatchAny: true, MinMatchingWords: 2},
-		"typos":              {CorrectsTypos: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, &fakeNode{})
-			query.Org, query.User, query.Query = "o", "u", "printer jam"
-			f.server.sampler.sampleQuery(query, &pb.SearchResponse{GenerationId: 1})
-			f.server.sampler.sampleQuery(&pb.SearchRequest{Org: "o", User: "u", Query: "*", Sort: &pb.Sort{Attribute: "updated"}}, &pb.SearchResponse{GenerationId: 1})
-			requests, err := parseComparedQueries(f.server.sampler.sample.ListQueries(time.Now()))
-			require.NoError(t, err)
-			require.Len(t, requests, 1)
-			require.Equal(t, query.Query, requests[0].Query)
-			require.True(t, query.Sort.EqualVT(requests[0].Sort), requests[0].Sort)
-			require.Equal(t, query.MinMatchingWords, requests[0].MinMatchingWords)
-			require.Equal(t, query.CorrectsTypos, requests[0].CorrectsTypos)
-		})
+func TestComparedQueryHasEveryFieldOfSearchRequest(t *testing.T) {
+	for field := range reflect.TypeFor[api.SearchRequest]().Fields() {
+		_, isCompared := reflect.TypeFor[api.ComparedQuery]().FieldByName(field.Name)
+		require.NotEqual(t, isCompared, slices.Contains([]string{"Cursor", "Generation", "Profile"}, field.Name), field.Name)
 	}
 }
 
 func TestSortedListingOfConditionsIsNotSampled(t *testing.T) {
 	reply := &pb.SearchResponse{Statistics: &pb.Statistics{Expansion: &pb.Expansion{AttributeNames: []string{"status"}}}}
 	for text, expectedCount := range map[string]int{
-		"status:open": 0, "* NOT (status:new OR status:(a b))": 0, "vpn status:open": 1, "status:open -vpn": 1, "status:open AND": 1, "error:timeout": 1,
+		"*": 0, "status:open": 0, "* NOT (status:new OR status:(a b))": 0, "vpn status:open": 1, "status:open -vpn": 1, "status:open AND": 1, "error:timeout": 1,
 	} {
 		f := startFixture(t, &fakeNode{})
-		f.server.sampler.sampleQuery(&pb.SearchRequest{Org: "o", Query: text, Sort: &pb.Sort{Attribute: "updated"}}, reply)
+		f.server.sampler.sampleQuery(&exchange{body: []byte("{}")}, &pb.SearchRequest{Org: "o", Query: text, Sort: &pb.Sort{Attribute: "updated"}}, reply)
 		require.Len(t, f.server.sampler.sample.ListQueries(time.Now()), expectedCount, text)
 	}
 }

@@ -92,6 +92,7 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "POST", pattern: "/v1/estimate", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleEstimate, maxBodyBytes: maxSearchBodyBytes, isLongRunning: true},
 	{method: "POST", pattern: "/v1/compare", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleCompare, maxBodyBytes: maxCompareBodyBytes, isLongRunning: true},
 	{method: "GET", pattern: "/v1/queries/recent", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleListRecentQueries, returnsQueries: true},
+	{method: "GET", pattern: "/v1/queries/summary", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleGetQuerySummary},
 	{method: "POST", pattern: documentPattern + "/explain", access: accessOrgAdmin, class: classExport, handle: (*server).handleExplain, maxBodyBytes: maxSearchBodyBytes},
 	{method: "GET", pattern: "/v1/route", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleGetRoute},
 	{method: "GET", pattern: "/v1/cluster", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleGetCluster},

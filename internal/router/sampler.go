@@ -10,16 +10,19 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/router/compare"
+	"github.com/genswitch/genswitch/internal/router/routing"
 )
 
 // erasureCheckTimeout covers an election, and keeps an unavailable partition from failing a listing.
 const erasureCheckTimeout = 4 * time.Second
 
-// sampler passes answered queries to comparisons and to the mirror.
+// sampler passes answered queries to comparisons, to the counts by generation and to the mirror.
 type sampler struct {
-	sample *compare.Sample
-	mirror *mirror
-	eraser *eraser
+	sample  *compare.Sample
+	traffic *compare.Traffic
+	routing *routing.Table
+	mirror  *mirror
+	eraser  *eraser
 }
 
 // listRecentQueries returns the sampled queries of the organizations that are confirmed not to be
@@ -47,22 +50,16 @@ func (s *sampler) listRecentQueries(ctx context.Context) []api.ComparedQuery {
 	return slices.DeleteFunc(queries, func(query api.ComparedQuery) bool { return !*isListed[query.Org] })
 }
 
-// sampleQuery offers an answered query to the sample and to the mirror, unless it names its generation
-// or is a sorted listing. No scheme changes that, so it would only raise the mean overlap.
-func (s *sampler) sampleQuery(query *pb.SearchRequest, reply *pb.SearchResponse) {
-	if query.GenerationId != 0 || query.GenerationName != "" || query.Sort != nil && parser.IsListing(query, reply.Statistics.GetExpansion()) {
+// sampleQuery counts the answered query of x, unless it names its generation, as a later page does. It also offers it to the sample
+// and to the mirror, unless it is a sorted listing. No scheme changes that, so it would only raise the mean overlap.
+func (s *sampler) sampleQuery(x *exchange, query *pb.SearchRequest, reply *pb.SearchResponse) {
+	if query.GenerationId != 0 || query.GenerationName != "" {
 		return
 	}
-	sampled, now := api.ComparedQuery{Org: query.Org, User: query.User, Query: query.Query, Filter: query.Filter, Sort: formatSort(query.Sort)}, time.Now()
-	if query.IsPlain {
-		sampled.Syntax, sampled.Operator = api.SyntaxPlain, api.OperatorAnd
+	now := time.Now()
+	s.traffic.RecordSearch(s.routing.GetMap().Configuration, reply, now.Sub(x.startTime))
+	if query.Sort == nil || !parser.IsListing(query, reply.Statistics.GetExpansion()) {
+		s.sample.OfferQuery(query, x.body, now)
+		s.mirror.offerQuery(query, reply.GenerationId, now)
 	}
-	if query.CorrectsTypos {
-		sampled.Typos = api.TyposAuto
-	}
-	if query.MatchAny {
-		sampled.Operator, sampled.MinMatchingWords = "or", int(query.MinMatchingWords)
-	}
-	s.sample.OfferQuery(sampled, now)
-	s.mirror.offerQuery(query, reply.GenerationId, now)
 }

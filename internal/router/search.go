@@ -58,7 +58,7 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if err != nil {
 		return response{}, err
 	}
-	s.sampler.sampleQuery(query, reply)
+	s.sampler.sampleQuery(x, query, reply)
 	if query.GenerationName != "" && query.GenerationName != reply.GenerationName {
 		return response{}, newInvalidError("generation is %q, but the cursor continues in %q", query.GenerationName, reply.GenerationName)
 	}

@@ -50,7 +50,7 @@ func runTracedSearch(ctx context.Context, s *server, x *exchange, query *pb.Sear
 	profile.QueueMS = dispatch.ConvertToMilliseconds(x.steps.admitted - x.steps.authorized)
 	profile.UploadMS = dispatch.ConvertToMilliseconds(x.steps.received - x.steps.admitted)
 	if isLogged {
-		s.slowSearches.writeLine(query.Org, *profile, err)
+		s.slowSearches.writeLine(query.Org, reply.GetGenerationName(), *profile, err)
 	}
 	if !x.returnsProfile {
 		return reply, nil, err
@@ -102,7 +102,7 @@ func (l *slowSearchLog) admitLine(duration time.Duration) bool {
 }
 
 // writeLine logs only the code of searchErr, because its detail may quote the request.
-func (l *slowSearchLog) writeLine(org string, profile api.SearchProfile, searchErr error) {
+func (l *slowSearchLog) writeLine(org, generationName string, profile api.SearchProfile, searchErr error) {
 	outcome := "ok"
 	if searchErr != nil {
 		_, public := classifyError(searchErr)
@@ -110,6 +110,6 @@ func (l *slowSearchLog) writeLine(org string, profile api.SearchProfile, searchE
 	}
 	profile.RequestID = fmt.Sprintf("%.128s", profile.RequestID)
 	encoded, _ := json.Marshal(profile, encodeOptions) // It has only strings and finite numbers.
-	l.logger.Info("slow search", "request_id", profile.RequestID, "org", org, "outcome", outcome,
+	l.logger.Info("slow search", "request_id", profile.RequestID, "org", org, "outcome", outcome, "generation", generationName,
 		"omitted_searches", l.omittedCount.Swap(0), "profile", jsontext.Value(encoded))
 }

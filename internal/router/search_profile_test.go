@@ -84,7 +84,7 @@ func TestSlowSearchLogIsRateLimited(t *testing.T) {
 		finishSearches := func(duration time.Duration) []slowSearchLine {
 			for range 100 {
 				if slowSearches.admitLine(duration) {
-					slowSearches.writeLine("org", api.SearchProfile{RequestID: strings.Repeat("x", 1000)}, nil)
+					slowSearches.writeLine("org", "g1", api.SearchProfile{RequestID: strings.Repeat("x", 1000)}, nil)
 				}
 			}
 			return takeSlowSearchLines(t, &log)

@@ -3,7 +3,6 @@ package router
 import (
 	"cmp"
 
-	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -23,16 +22,4 @@ func (s *sortJSON) buildSort() (*pb.Sort, error) {
 		return nil, newInvalidError("sort.order is %.40q, expected asc or desc", order)
 	}
 	return &pb.Sort{Attribute: s.Attribute, Descending: order == "desc"}, identifier.Validate("sort.attribute", s.Attribute)
-}
-
-// formatSort is the inverse of buildSort.
-func formatSort(sort *pb.Sort) *api.Sort {
-	if sort == nil {
-		return nil
-	}
-	formatted := &api.Sort{Attribute: sort.Attribute}
-	if sort.Descending {
-		formatted.Order = api.OrderDescending
-	}
-	return formatted
 }

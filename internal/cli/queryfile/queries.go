@@ -93,6 +93,11 @@ func parseQuery(line string, defaults api.ComparedQuery, hasID bool) (Query, err
 	}
 	parsed := queryLine{ComparedQuery: defaults}
 	err := json.Unmarshal([]byte(line), &parsed, json.RejectUnknownMembers(true))
+	if semantic, ok := errors.AsType[*json.SemanticError](err); ok && errors.Is(err, json.ErrUnknownName) {
+		return query, fmt.Errorf("unknown field %.100q", semantic.JSONPointer[1:])
+	} else if ok {
+		return query, fmt.Errorf("field %.100q has a value of the wrong type", strings.TrimPrefix(string(semantic.JSONPointer), "/"))
+	}
 	query = Query{parsed.ComparedQuery, cmp.Or(string(parsed.ID), parsed.BEIRID)}
 	if query.Query = cmp.Or(query.Query, parsed.BEIRText); err == nil && parsed.ID.Kind() == '"' {
 		err = json.Unmarshal(parsed.ID, &query.ID)

@@ -29,7 +29,7 @@ func TestInvalidQueriesNameTheCause(t *testing.T) {
 	_, err := ParseQueries("\nvpn", api.ComparedQuery{}, false)
 	require.ErrorContains(t, err, "line 2 has no org")
 	for text, expected := range map[string]string{
-		"1 a\nvpn": "line 2 has no ID", `{"qid": 1}`: "qid", " \n": "no query", strings.Repeat("1 a\n", api.MaxComparedQueries+1): "limit of 10000",
+		"1 a\nvpn": "line 2 has no ID", `{"qid": 1}`: `unknown field "qid"`, `{"sort": {"order": 1}}`: `field "sort/order" has a value`, " \n": "no query", strings.Repeat("1 a\n", api.MaxComparedQueries+1): "limit of 10000",
 	} {
 		_, err := ParseQueries(text, defaults, true)
 		require.ErrorContains(t, err, expected)

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 func TestReportSummarizesChanges(t *testing.T) {
 	newResult := func(org, query, before, after string, milliseconds time.Duration) Result {
 		return Result{Query: api.ComparedQuery{Org: org, Query: query},
-			Baseline: Answer{strings.Fields(before), time.Millisecond}, Candidate: Answer{strings.Fields(after), milliseconds * time.Millisecond}}
+			Baseline: Answer{IDs: strings.Fields(before), Latency: time.Millisecond}, Candidate: Answer{IDs: strings.Fields(after), Latency: milliseconds * time.Millisecond}}
 	}
 	report := BuildReport("g1", "g2", []Result{
 		newResult("a", "reordered", "1 2", "2 1", 1),
@@ -46,16 +47,29 @@ func TestReportSummarizesChanges(t *testing.T) {
 	}
 }
 
+func TestOtherHitOfSameGroupIsNoChange(t *testing.T) {
+	report := BuildReport("g1", "g2", []Result{{
+		Baseline:  Answer{IDs: []string{"ticket", "other"}, Groups: []uint64{7, 0}},
+		Candidate: Answer{IDs: []string{"note", "third"}, Groups: []uint64{7, 0}},
+	}})
+	if *report.OverlapAt10 != 0.5 || report.TopHitChangedCount != 0 {
+		t.Errorf("the overlap is %v with %d changed top hits, expected 0.5 and 0", *report.OverlapAt10, report.TopHitChangedCount)
+	}
+}
+
 func TestSampleIsBoundedAndExpires(t *testing.T) {
 	sample, now := NewSample(), time.Unix(1e9, 0)
-	sample.OfferQuery(api.ComparedQuery{Query: strings.Repeat("x", maxSampledBytes+1)}, now)
+	offerQuery := func(text string, now time.Time) {
+		sample.OfferQuery(&pb.SearchRequest{Query: text}, fmt.Appendf(nil, `{"query": %q}`, text), now)
+	}
+	offerQuery(strings.Repeat("x", maxSampledBytes+1), now)
 	if queries := sample.ListQueries(now); len(queries) != 0 {
 		t.Fatalf("the sample holds %d queries, expected none", len(queries))
 	}
 	for i := range 3 * sampleCapacity {
-		sample.OfferQuery(api.ComparedQuery{Query: fmt.Sprint(i)}, now)
+		offerQuery(fmt.Sprint(i), now)
 	}
-	sample.OfferQuery(api.ComparedQuery{Query: "later"}, now.Add(time.Minute))
+	offerQuery("later", now.Add(time.Minute))
 	if queries := sample.ListQueries(now.Add(time.Minute)); len(queries) != sampleCapacity || queries[0].Query != "later" || queries[1].Query != fmt.Sprint(sampleCapacity-1) {
 		t.Errorf("the sample holds %d queries, starting with %v", len(queries), queries[:2])
 	}
@@ -65,8 +79,8 @@ func TestSampleIsBoundedAndExpires(t *testing.T) {
 }
 
 func BenchmarkOfferQuery(b *testing.B) {
-	sample := NewSample()
+	sample, request, body := NewSample(), &pb.SearchRequest{Query: "vpn"}, []byte(`{"query": "vpn"}`)
 	for b.Loop() {
-		sample.OfferQuery(api.ComparedQuery{Query: "vpn"}, time.Now())
+		sample.OfferQuery(request, body, time.Now())
 	}
 }

@@ -1,4 +1,4 @@
-// Package compare samples recent queries, and summarizes how two generations answer them.
+// Package compare samples and counts recent queries, and summarizes how two generations answer them.
 package compare
 
 import (
@@ -18,8 +18,26 @@ const (
 
 // Answer is what one generation returned for a query.
 type Answer struct {
-	IDs     []string
+	IDs []string
+	// Groups is empty, or has the pb.Hit.Group of each of IDs.
+	Groups  []uint64
 	Latency time.Duration
+}
+
+// hitKey is equal for hits of one document, or of one group.
+type hitKey struct {
+	id    string
+	group uint64
+}
+
+func (a *Answer) listKeys() []hitKey {
+	keys := make([]hitKey, len(a.IDs))
+	for i, id := range a.IDs {
+		if keys[i].id = id; i < len(a.Groups) && a.Groups[i] != 0 {
+			keys[i] = hitKey{group: a.Groups[i]}
+		}
+	}
+	return keys
 }
 
 // Result holds both answers to a query. IsSkipped means that one is stale or missing.
@@ -29,11 +47,11 @@ type Result struct {
 	IsSkipped           bool
 }
 
-// computeOverlap returns the number of common IDs over the length of the longer list, which must not be empty.
-func computeOverlap(left, right []string) float64 {
+// computeOverlap returns the number of common hits over the length of the longer list, which must not be empty.
+func computeOverlap(left, right []hitKey) float64 {
 	commonCount := 0
-	for _, id := range left {
-		if slices.Contains(right, id) {
+	for _, key := range left {
+		if slices.Contains(right, key) {
 			commonCount++
 		}
 	}
@@ -51,7 +69,7 @@ func BuildReport(baselineName, candidateName string, results []Result) *api.Comp
 	}
 	var changes []api.QueryChange
 	for _, result := range compared {
-		before, after := result.Baseline.IDs, result.Candidate.IDs
+		before, after := result.Baseline.listKeys(), result.Candidate.listKeys()
 		switch {
 		case len(before) == 0 && len(after) == 0:
 			continue
@@ -63,7 +81,7 @@ func BuildReport(baselineName, candidateName string, results []Result) *api.Comp
 			report.TopHitChangedCount++
 		}
 		result.Query.Judgments = nil
-		changes = append(changes, api.QueryChange{ComparedQuery: result.Query, Overlap: computeOverlap(before, after), BaselineIDs: before, CandidateIDs: after})
+		changes = append(changes, api.QueryChange{ComparedQuery: result.Query, Overlap: computeOverlap(before, after), BaselineIDs: result.Baseline.IDs, CandidateIDs: result.Candidate.IDs})
 	}
 	if len(changes) > 0 {
 		sum := 0.0
@@ -81,16 +99,25 @@ func summarizeGeneration(name string, results []Result, getAnswer func(*Result) 
 	var latencies []float64
 	for i := range results {
 		answer := getAnswer(&results[i])
-		latencies = append(latencies, float64(answer.Latency.Microseconds())/1000)
+		latencies = append(latencies, convertToMilliseconds(answer.Latency))
 		if len(answer.IDs) == 0 {
 			summary.EmptyCount++
 		}
 	}
-	if count := len(latencies); count > 0 {
-		slices.Sort(latencies)
-		summary.P50Milliseconds, summary.P99Milliseconds = latencies[(count-1)/2], latencies[(99*count+99)/100-1]
+	if len(latencies) > 0 {
+		summary.P50Milliseconds, summary.P99Milliseconds = computePercentiles(latencies)
 	}
 	return summary
+}
+
+func convertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Microseconds()) / 1000
+}
+
+// computePercentiles requires at least one value.
+func computePercentiles(values []float64) (p50, p99 float64) {
+	sorted, count := slices.Sorted(slices.Values(values)), len(values)
+	return sorted[(count-1)/2], sorted[(99*count+99)/100-1]
 }
 
 // listChangedQueries orders by overlap, and then by the number of hits lost.

@@ -1,20 +1,22 @@
 package compare
 
 import (
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/time/rate"
 
 	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 const (
 	sampleCapacity = 1000
 	// samplesPerSecond makes the sample of a busy router span 200 s, and not its last moment.
 	samplesPerSecond = 5
-	// maxSampledBytes bounds the query and the filter of an entry.
+	// maxSampledBytes bounds the body of a sampled search.
 	maxSampledBytes = 4 << 10
 	// sampleRetention bounds how long users' words are available.
 	sampleRetention = time.Hour
@@ -38,12 +40,17 @@ type sampleEntry struct {
 // NewSample returns an empty sample, which takes every query until it is full.
 func NewSample() *Sample { return &Sample{limiter: rate.NewLimiter(samplesPerSecond, sampleCapacity)} }
 
-// OfferQuery may add query, which it copies, in place of the oldest one.
-func (s *Sample) OfferQuery(query api.ComparedQuery, now time.Time) {
-	if len(query.Query)+len(query.Filter) > maxSampledBytes || !s.limiter.AllowN(now, 1) {
+// OfferQuery may replace the oldest query with that of body, a valid search that was answered as request.
+func (s *Sample) OfferQuery(request *pb.SearchRequest, body []byte, now time.Time) {
+	var query api.ComparedQuery
+	// A body can have escapes of lone surrogates, which become U+FFFD.
+	if len(body) > maxSampledBytes || !s.limiter.AllowN(now, 1) || json.Unmarshal(body, &query, jsontext.AllowInvalidUTF8(true)) != nil {
 		return
 	}
-	query.Filter = slices.Clone(query.Filter)
+	// The user may be that of the token, and a blank query with a filter has become the query for all documents.
+	if query.Org, query.User = request.Org, request.User; query.Query != request.Query {
+		query.Query, query.Syntax = request.Query, ""
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.entries[s.next], s.next = sampleEntry{query, now}, (s.next+1)%sampleCapacity

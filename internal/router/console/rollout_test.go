@@ -36,7 +36,7 @@ func TestRolloutInBrowser(t *testing.T) {
 			t.Fatalf("response is %+v with error %v, expected one from %s", response, err, expected)
 		}
 	}
-	_, err = api.Search(t.Context(), "acme", client.SearchRequest{Query: "resets <b>", User: "u"})
+	_, err = api.Search(t.Context(), "acme", client.SearchRequest{Query: "resets <b>", User: "u", GroupBy: "ticket"})
 	require.NoError(t, err)
 
 	runAction(b, chromedp.Navigate(cluster.GetRouterURLs()[0]+"/console"))
@@ -82,6 +82,7 @@ func TestRolloutInBrowser(t *testing.T) {
 	b.waitForText("#comparison .link", "resets <b>")
 	b.clickElement("#comparison .link")
 	b.waitForText("#results .hits:last-child .hit strong", markupText)
+	b.waitUntil(`document.querySelector("#group-by").value === "ticket"`)
 	b.waitUntil(`[...document.querySelectorAll("#results mark")].some((mark) => mark.textContent === "resetting")`)
 	b.waitUntil(`document.querySelectorAll("main img, main b").length === 0 && document.title === "genswitch console"`)
 	b.typeText("#query", "reset")
@@ -100,7 +101,12 @@ func TestRolloutInBrowser(t *testing.T) {
 	b.typeText("#orgs", "acme")
 	b.confirmDialog()
 	b.waitForText("#route-rollout", "10% and 1 named")
+	b.waitForText("#traffic-summary", "epoch 3")
 	requireAnswerFrom("g2")
+	b.waitForText("#traffic tr:last-child", "g2")
+	_, err = api.Search(t.Context(), "acme", client.SearchRequest{Query: "absent", User: "u"})
+	require.NoError(t, err)
+	b.waitForText("#traffic tr:last-child td:nth-child(3)", "50.0%")
 	b.saveScreenshot("rollout")
 
 	// The route changes while the dialog is open, so its confirmation no longer applies.

@@ -81,7 +81,7 @@ func TestLogsAndMetricsHoldNoText(t *testing.T) {
 		for _, pattern := range append(regexp.MustCompile(`genswitch_\w+`).FindAllString(string(rules), -1),
 			`genswitch_generation_state{generation="g2",state="active"} 1`, `genswitch_generation_build_progress_ratio{generation="g2"} 1`,
 			`genswitch_cluster_partitions{state="healthy"} 2`, `genswitch_cluster_nodes{state="up"} 3`, `genswitch_cluster_replicas{state="leader"} 3`,
-			`genswitch_searches_total{stale="(true|false)"} 1`,
+			`genswitch_searches_total{stale="(true|false)"} 1`, `genswitch_generation_search_duration_seconds_count{generation="g[12]"} 1`,
 			`# TYPE genswitch_node_background_spent_bytes_total counter`,
 			`genswitch_revocation_duration_seconds_count [1-9]`, `genswitch_request_failures_total{class="edit",status="409"} 1`, `genswitch_bulk_line_failures_total{op="none",status="400"} 1`,
 		) {

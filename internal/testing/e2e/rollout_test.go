@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -146,4 +147,50 @@ func TestRollbackOfOneOrganizationHoldsOnEveryRouter(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []client.Pin{{Generation: oldGeneration, Orgs: []string{"shop"}}}, route.Pins)
 	requireGenerations(newGeneration, oldGeneration)
+}
+
+func TestStageIsCountedByGenerationAndComparedByGroup(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 2, PartitionCount: 3, SplitOrgs: map[string]int{"acme": 2}})
+	var operations []client.Operation
+	for _, org := range []string{"acme", "shop"} {
+		// Only the new generation stems, and so prefers the note.
+		for id, body := range map[string]string{"ticket": "printed on the third floor", "note": "printing printing"} {
+			operations = append(operations, client.Operation{Op: client.OpPut, Org: org, ID: id, Version: 1, Body: body,
+				Attributes: map[string]any{"ticket": 7}, ACL: &client.ACL{Version: 1, Allow: []string{"everyone"}}})
+		}
+	}
+	_, err := f.api.WriteBulk(f.ctx, operations)
+	require.NoError(t, err)
+	f.buildNewGeneration()
+	for _, org := range []string{"acme", "shop"} {
+		for groupBy, expectedOverlap := range map[string]float64{"": 0.5, "ticket": 1} {
+			comparison, err := f.api.CompareGenerations(f.ctx, client.CompareRequest{Baseline: oldGeneration, Candidate: newGeneration,
+				Queries: []client.ComparedQuery{{Org: org, User: readerUser, Query: "printed", GroupBy: groupBy, Limit: 1}}})
+			require.NoError(t, err)
+			require.Equal(t, &expectedOverlap, comparison.OverlapAt10, "%s %q", org, groupBy)
+		}
+	}
+	require.Contains(t, f.runClientCommand(0, "", "explain", `"printed -floor`, "--syntax", "plain", "--org", "shop", "--user", readerUser), "ticket version 1")
+
+	route, err := f.api.CutOver(f.ctx, newGeneration, client.CutoverRequest{Orgs: []string{"acme"}})
+	require.NoError(t, err)
+	for _, router := range f.routerClients {
+		require.Eventually(t, func() bool {
+			summary, err := router.GetQuerySummary(f.ctx)
+			return err == nil && summary.Epoch == route.Epoch
+		}, time.Minute, 10*time.Millisecond)
+		for _, org := range []string{"acme", "shop"} {
+			for _, request := range []client.SearchRequest{{Query: "prints", GroupBy: "ticket"}, {Query: "floor"}, {Query: "floor", Generation: oldGeneration}} {
+				request.User = readerUser
+				_, err := router.Search(f.ctx, org, request)
+				require.NoError(t, err)
+			}
+		}
+	}
+	output := f.runClientCommand(0, "", "generation", "traffic")
+	require.Regexp(t, oldGeneration+` +4 +50\.0% `, output)
+	require.Regexp(t, newGeneration+` +4 +0\.0% `, output)
+	recent, err := f.api.ListRecentQueries(f.ctx)
+	require.NoError(t, err)
+	require.Contains(t, recent, client.ComparedQuery{Org: "acme", User: readerUser, Query: "prints", GroupBy: "ticket"})
 }

@@ -25,9 +25,11 @@ export function readListOptions() {
   };
 }
 
-/** @param {ListOptions} options Those of a compared query, which has at most a sort. */
-export function showListOptions({sort}) {
-  for (const selector of ["#group-by", "#facets", "#range-facets"]) findElement(selector).value = "";
+/** @param {ListOptions} options Those of a compared query. */
+export function showListOptions({sort, group_by: groupBy = "", facets = [], range_facets: rangeFacets}) {
+  findElement("#group-by").value = groupBy;
+  findElement("#facets").value = facets.join(", ");
+  findElement("#range-facets").value = JSON.stringify(rangeFacets) ?? "";
   findElement("#sort").value = sort?.attribute ?? "";
   findElement("#order").value = sort?.order ?? "asc";
 }

@@ -8,6 +8,7 @@ import {readToken} from "./fields.js";
 import {renderGenerations, renderRoute} from "./generations.js";
 import {reportInterruption} from "./interruption.js";
 import {registerSearchHandlers, updateGenerationChoices} from "./search.js";
+import {refreshTraffic} from "./traffic.js";
 
 /** @typedef {{name: string, refresh: () => Promise<void>, intervalMilliseconds: number, successTime?: number, error?: string}} Poll */
 
@@ -18,6 +19,7 @@ const STALE_AFTER_MILLISECONDS = 3000;
 const polls = [
   {name: "route", refresh: refreshRoute, intervalMilliseconds: 1000},
   {name: "generations", refresh: refreshGenerations, intervalMilliseconds: 1000},
+  {name: "searches", refresh: refreshTraffic, intervalMilliseconds: 2000},
   {name: "cluster", refresh: refreshCluster, intervalMilliseconds: 2000},
   {name: "backups", refresh: refreshBackups, intervalMilliseconds: 2000},
 ];
