@@ -64,9 +64,10 @@ func (p *pacer) adjustLimit(waits waitInterval, interval pacerInterval) (isDelay
 		return false
 	}
 	p.meanUsage, p.growthCount = addToMean(p.meanUsage, interval.usage), p.growthCount+1
+	maxLimit := p.maxLimit
 	if !interval.isLimited {
 		// An unused part is dropped, so new work starts slowly, and a decrease has an effect.
-		p.limit = min(p.limit, max(2*p.meanUsage, p.initialLimit))
+		maxLimit = min(maxLimit, max(2*p.meanUsage, p.initialLimit))
 	}
 	// Decreases are steeper than increases, so noise would drive the limit down unless it lowered the gain.
 	toleratedDelay := p.tolerance.Seconds() + p.baseline/4
@@ -83,7 +84,7 @@ func (p *pacer) adjustLimit(waits waitInterval, interval pacerInterval) (isDelay
 	if factor <= decreaseFactor {
 		p.growthCount = 0
 	}
-	p.limit = min(max(p.limit*factor, p.minLimit), p.maxLimit)
+	p.limit = min(max(min(p.limit, maxLimit)*factor, p.minLimit), maxLimit)
 	return waits.mean.Seconds() > p.baseline+toleratedDelay+p.noise
 }
 
