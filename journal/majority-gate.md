@@ -26,6 +26,18 @@ A difference that any replica reports in time still fails the gate. The full sca
 - The rebuild rate counts until every replica has the generation. So this change shortens the cutover, but the rate needs [the disk budget](one-pacer.md#the-disk) too.
 - `rebuild --cutover` still runs two gates, since a cutover's response has no checks. The second reads only the rows written since the first.
 
+## Fixed costs
+
+With partitions of up to 4 GB, on six virtual machines with stolen cores, both gates took over 3 s, and workers started about 1.5 s after the creation.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Each 0.3 ms, an audit, a plan or a copy waited for a poll of the network. With idle processors, a sleeping thread makes that poll, and its core may take milliseconds to wake. | Inferred: the gate used half a core of each node, beside three idle ones. | They wait only if no processor is idle. |
+| The audit looked up each indexed document in the catalog, in the segments' order. | Those cache misses were 45% of its profile. | It compares sums, and looks documents up only if they differ. For 600,000 documents on 2 shared cores, two gates took 1.2 and 0.8 s in place of 1.4 and 1.3 (one run each). |
+| On a disk with less space than three times its text, the creation waited until every node had indexed 32 MiB in a cold worker. | The code, and the workers' CPU time | A node stops after 4 MiB if the index fits one and a half times. |
+
+One partition's audit still runs on one core, so the largest partition sets the gate's time.
+
 ## Tests
 
 `control/gate_quorum_test.go` and `replica/self_audit_test.go` cover the rules. In `e2e.TestReplicaThatTheGateSkippedRepairsItselfBeforeItAnswers`, one node omits a seventh of the documents and does not answer the gate.

@@ -22,19 +22,43 @@ One type, `pressure.pacer`, now serves all three limits, with the mean wait as i
 
 Three simulated nodes copy for 25 s over a link of 200 MiB/s (`TestCopiesTolerateOnlyTheDelayThatTheyDoNotCause`). Cells are MiB/s, and the mean wait in ms. **These are simulations.**
 
-| Other cause of delay | Wait without copies | Before | Now |
-| --- | --- | --- | --- |
-| None | 5 | 177; 13 | 143; 8 |
-| Workers add 15 ms | 20 | **37**; 20 | 141; 27 |
-| A stall in one interval of five | 9 | 169; 15 | 134; 15 |
-| Both | 24 | **34**; 24 | 133; 32 |
+| Other cause of delay | Wait without copies | Before | First version | Now |
+| --- | --- | --- | --- | --- |
+| None | 5 | 177; 13 | 143; 8 | 174; 12 |
+| Workers add 15 ms | 20 | **37**; 20 | 141; 27 | 179; 29 |
+| A stall in one interval of five | 9 | 169; 15 | 134; 15 | 158; 17 |
+| Both | 24 | **34**; 24 | 133; 32 | 152; 33 |
+| Workers, and episodes of stolen time | 30 | Not run | **86**; 34 | 150; 45 |
 
-So where only the link delays requests, the pauses cost a fifth of the rate. Elsewhere the rate is four times as high, and requests wait a third longer than without copies.
+The higher rate is not free: requests wait up to half as long again as without copies.
+
+### On real machines
+
+The first version ran on six machines with 1.4 to 2.4 stolen cores. The disk budgets held, and the last machine's build took 1.17 times the median one's. But on two of the three whose samples I read, the copy budget stayed mostly
+at 20 to 70 MB/s, and by the bytes sent each text was indexed about 1.6 times. Their mean wait jumped between 10 and 100 ms from one sample to the next. A jump halved the limit, and a quiet interval raised it by a tenth.
+
+So the gain now falls with the noise of the control intervals, and the baseline follows quiet periods more slowly. Adding the noise to the tolerated delay instead filled the simulated link, for a wait of 26 ms in the third row.
+
+### On one machine
+
+The first version, together with [the changes of copies](build-copies.md), alternated with its parent on 32 idle cores. Each of three rounds ran `bench rebuild --profile standard --documents 750000 --warm-up 5s --serve 2s`,
+five [stress scenarios](../benchmarks/stress/README.md) `bulk` and three `recovery`.
+
+| | Before | After |
+| --- | --- | --- |
+| MB/s per core, with every guard kept | 29.8; 35.6; 35.1 | 40.2; 39.3; 34.3 |
+| Query p99 in the build, ms | 22; 33; 22 | 23; 15; 20 |
+| Load, MB/s | 206; 245; 214 | 244; 238; 219 |
+| Slow seconds of 450 beside imports; of 162 in recoveries | 14; 7 | 15; 10 |
+| Median lines a second beside searches: documents; new organizations | 232; 619 | 270; 1,171 |
+
+The rebuild's ranges overlap, so its gain is not established.
 
 ### What failed
 
 - The first version's pauses measured a full queue: 64 senders had reserved their turns in the rate limiter before the pause. The baseline rose to its maximum, and requests waited 80 ms. Senders now reserve one at a time.
 - It also started with the highest baseline, which tolerated that queue from the start. It now starts at 0.
+- An unused limit rested a tenth above its initial value. That raised the charge of a first attachment just enough to refuse a later edit in `several_attachments_delay_long_ticket` on three cores.
 
 ## The disk
 
