@@ -27,9 +27,11 @@ const (
 	initialBulkBytesPerCore = 512 << 10
 	minBulkBytesPerCore     = initialBulkBytesPerCore / 4
 
-	// Copying a byte costs 1/copyCostDivisor as much as indexing it. In maxCopyDelay, a copy sends at least sendChunkBytes for each core.
+	// Copying a byte costs 1/copyCostDivisor as much as indexing it.
 	copyCostDivisor = 8
-	maxCopyDelay    = 500 * time.Millisecond
+	// A copy may always send minCopyBytesPerSecond, and minCopyBytesPerSpareCore more for each core after the first, which takes about 3% of that core.
+	// The searches of a saturated node wait whatever the rate, and only the new replica relieves them (journal/readers.md).
+	minCopyBytesPerSecond, minCopyBytesPerSpareCore = 256 << 10, 16 << 20
 	// A copy of any size costs its receiver a flush, a compaction and several syncs.
 	copyOverheadBytes = 256 << 10
 	maxCopyStartDelay = 2 * time.Second
@@ -98,13 +100,14 @@ func (c *Controller) PaceBulkWork(ctx context.Context, byteCount int64, maxDelay
 	b.addDebt(byteCount)
 }
 
-// PaceReplicaCopy returns a writer that passes the data of a new replica to output as bulk work.
+// PaceReplicaCopy returns a writer that passes the data of a new replica to the connection output, as bulk work and within the network's budget.
 func (c *Controller) PaceReplicaCopy(ctx context.Context, output io.Writer) io.Writer {
 	coreCount := time.Duration(c.coreCount)
 	paceStart := sync.OnceFunc(func() { c.PaceBulkWork(ctx, copyOverheadBytes, maxCopyStartDelay/coreCount) })
-	return pacedWriter{output, func(byteCount int) error {
+	minRate := minCopyBytesPerSecond + minCopyBytesPerSpareCore*(coreCount-1)
+	return pacedWriter{c.PaceSends(ctx, output), func(byteCount int) error {
 		paceStart()
-		c.PaceBulkWork(ctx, int64(byteCount/copyCostDivisor), maxCopyDelay*time.Duration(byteCount)/sendChunkBytes/coreCount)
+		c.PaceBulkWork(ctx, int64(byteCount/copyCostDivisor), time.Second*time.Duration(byteCount)/minRate)
 		return ctx.Err()
 	}}
 }

@@ -105,3 +105,19 @@ func TestBulkWorkIsUnlimitedOnlyWithoutSearchesAndRemoteDelays(t *testing.T) {
 		require.True(t, c.bulk.isServing())
 	})
 }
+
+func TestReplicaCopyKeepsItsRateOnASaturatedNodeWithSpareCores(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		const coreCount, copyBytes = 3, 64 << 20
+		c := newController(vfs.NewMem(), "", coreCount, func() systemCounters { return systemCounters{} })
+		rates := simulatePacedLoad(t, c, 3, func(int64) time.Duration {
+			c.ReportRemoteSearches(true)
+			return 0
+		})
+		require.InEpsilon(t, coreCount*minBulkBytesPerCore, rates[2], 0.2)
+		start := time.Now()
+		_, err := c.PaceReplicaCopy(t.Context(), io.Discard).Write(make([]byte, copyBytes))
+		require.NoError(t, err)
+		require.InEpsilon(t, float64(copyBytes)/((coreCount-1)*minCopyBytesPerSpareCore), time.Since(start).Seconds(), 0.3)
+	})
+}

@@ -27,7 +27,7 @@ var copyPacing = pacerConfig{
 	initialLimit: initialBytesPerSecond, minLimit: 20 << 20, maxLimit: math.Inf(1), tolerance: 6 * time.Millisecond, maxBaseline: sampleInterval / 2,
 }
 
-// copyBudget paces the segments that a build sends. TCP alone sends each file at the speed of the link, and every
+// copyBudget paces the segments and snapshots that a node sends. TCP alone sends each file at the speed of the link, and every
 // message of a request then waits in the same queues.
 type copyBudget struct {
 	// turn admits one sender at a time, so that a pause or a new rate applies to those that already wait.
@@ -49,7 +49,7 @@ func newCopyBudget() *copyBudget {
 	return b
 }
 
-// PaceSends returns a writer that passes a build's bytes to the connection output within the network's budget.
+// PaceSends returns a writer that passes bytes to the connection output within the network's budget.
 func (c *Controller) PaceSends(ctx context.Context, output io.Writer) io.Writer {
 	b := c.copies
 	return pacedWriter{NewYieldingWriter(output), func(byteCount int) error {

@@ -70,8 +70,8 @@ type groupObservation struct {
 	stalledTargets []uint64
 	// dataBytes is the result of getDataBytes.
 	textBytes, dataBytes, largestOrgBytes uint64
-	// readLoad is readSample.load.
-	readLoad float64
+	// These are from readSample.
+	readLoad, peakReadLoad float64
 }
 
 // groupSample is what the next round needs to know of a group.
@@ -207,6 +207,8 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 			sample.textBytes, sample.dataBytes = previous.textBytes, previous.dataBytes // A late answer must not look like an empty partition.
 			sample.largestOrgBytes = previous.largestOrgBytes
 		}
+		sample.reads.followPeak(previous.reads, sample.textBytes, now.Sub(o.sampleTime))
+		observed.peakReadLoad = sample.reads.peakLoad
 		observed.textBytes, observed.dataBytes, observed.largestOrgBytes = sample.textBytes, sample.dataBytes, sample.largestOrgBytes
 		if target := group.MoveTarget; target != nil && leader != nil {
 			// The answers of one round are not simultaneous, so the previous round sets the index to reach.

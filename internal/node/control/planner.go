@@ -145,7 +145,7 @@ func (p *planner) assignSearchWeights() {
 func (p *planner) addGroup(id uint32, placement *pb.Placement) *plannedGroup {
 	group := &plannedGroup{Placement: placement, groupObservation: p.observed.groups[id], id: id}
 	if group.placementVersion != placement.Version {
-		group.groupObservation = groupObservation{textBytes: group.textBytes, dataBytes: group.dataBytes, largestOrgBytes: group.largestOrgBytes, readLoad: group.readLoad}
+		group.groupObservation = groupObservation{textBytes: group.textBytes, dataBytes: group.dataBytes, largestOrgBytes: group.largestOrgBytes, readLoad: group.readLoad, peakReadLoad: group.peakReadLoad}
 	}
 	if !group.isControl() {
 		group.weight = max(minPartitionWeight, int(group.dataBytes>>20))

@@ -22,6 +22,8 @@ const (
 	maxReaderCount = 12
 	// readLoadTimeConstant smooths loads, so that a burst neither adds nor removes a reader.
 	readLoadTimeConstant = 10 * time.Second
+	// A peak of the load fades over one more readLoadTimeConstant for each peakTextBytes, which is several times as long as a reader takes to copy.
+	peakTextBytes = 64 << 20
 )
 
 // readSample follows the reads of a partition.
@@ -30,6 +32,14 @@ type readSample struct {
 	seconds map[clustermap.NodeID]float64
 	// load is that of all replicas. It is negative while it is unknown.
 	load float64
+	// peakLoad follows load up at once, and down slowly.
+	peakLoad float64
+}
+
+// followPeak takes the size of the partition.
+func (s *readSample) followPeak(previous readSample, textBytes uint64, elapsed time.Duration) {
+	timeConstant := readLoadTimeConstant.Seconds() * float64(1+textBytes/peakTextBytes)
+	s.peakLoad = max(s.load, previous.peakLoad*timeConstant/(timeConstant+elapsed.Seconds()))
 }
 
 // sampleReads omits a replica that has just restarted or appeared, and keeps the previous load if that leaves none.
@@ -99,7 +109,7 @@ func (p *planner) getHotLoad(nodes []*plannedNode) float64 {
 }
 
 // adjustReaders gives the partitions of hot nodes one more reader, the busiest first. It takes one away if that is lost or slow, or once
-// the other nodes, or the partition's share of them, would be under half of the threshold.
+// the other nodes, or the partition's share of them, would be under half of the threshold, and no recent peak has needed it.
 func (p *planner) adjustReaders() {
 	groups := slices.DeleteFunc(slices.Clone(p.groups[1:]), func(group *plannedGroup) bool {
 		p.addReadLoad(group, 1)
@@ -121,7 +131,8 @@ func (p *planner) adjustReaders() {
 		case i >= 0:
 			p.removeReader(group, readers[i])
 		case group.readLoad < 0:
-		case len(readers) > 0 && min(p.sumLoadsWithoutLastReader(group, nodes), group.readLoad/minLoadShare) < (servingCount-1)*hotLoad/2:
+		case len(readers) > 0 && group.peakReadLoad < (servingCount-1)*hotLoad &&
+			min(p.sumLoadsWithoutLastReader(group, nodes), group.readLoad/minLoadShare) < (servingCount-1)*hotLoad/2:
 			p.removeReader(group, readers[len(readers)-1])
 		case len(readers) < maxReaderCount && group.isSettled && group.Move == nil &&
 			load > max(servingCount*hotLoad, maxLoadRatio*coreCount*otherCoreLoad) && group.readLoad > minLoadShare*load:

@@ -97,3 +97,22 @@ func TestReadersEvenOutAZipfLoad(t *testing.T) {
 		require.Less(t, readerCount, 40)
 	}
 }
+
+func TestReaderOfALargePartitionOutlastsABriefFallOfTheLoad(t *testing.T) {
+	const hotLoad = minHotReadsPerSecond * readCostSeconds
+	for textBytes, expectedCount := range map[uint64]int{1 << 20: 0, 5 << 30: 1} {
+		model := newPlannerModel(t, 6, 0, Layout{})
+		model.readRates[1] = 3.9 * minHotReadsPerSecond
+		model.runUntilStable()
+		sample := readSample{peakLoad: 3.9 * hotLoad}
+		for range 60 {
+			sample.followPeak(sample, textBytes, time.Second)
+		}
+		observed := model.buildObservation()
+		group := observed.groups[1]
+		group.readLoad, group.peakReadLoad = 0, sample.peakLoad
+		observed.groups[1] = group
+		planPlacement(model.m, observed)
+		require.Len(t, getPlacement(model.m, 1).ReaderNodeIds, expectedCount, "textBytes=%d", textBytes)
+	}
+}

@@ -78,7 +78,7 @@ func (ix *Index) SendSegments(ctx context.Context, request *pb.CopySegmentsReque
 	case request.Unit != nil:
 		return ix.bulk.SendUnit(ctx, request, response, ix.indexer.Pressure.PaceSends(ctx, response))
 	default:
-		return ix.sendOrgs(ctx, request.Orgs, ix.indexer.Pressure.PaceReplicaCopy(ctx, ix.indexer.Pressure.PaceSends(ctx, response)))
+		return ix.sendOrgs(ctx, request.Orgs, ix.indexer.Pressure.PaceReplicaCopy(ctx, response))
 	}
 }
 
