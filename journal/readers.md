@@ -34,7 +34,7 @@ Each reader also costs a copy in every build, so it needs nodes that are 1.4 tim
 [The first run](full-size-spreading.md) showed two faults that the model lacks.
 
 - **The nodes that most needed a reader sent it most slowly.** Snapshots and segments were paced by the waits of the sender's searches, down to 8 MiB/s. On a saturated node those wait whatever the rate.
-  A reader of 5 GB took 60 s from a moderately busy copyset, and 93 to 241 s from saturated ones, although a copy at 8 MiB/s takes about 2% of one core. A copy may now always use about 3% of each core after the first,
+  A reader of 5 GB took 60 s from a moderately busy copyset, and 93 to 241 s from saturated ones, although a copy at 8 MiB/s takes about 2% of one core. A copy may now always use about 5% of each core after the first,
   and snapshots follow the network's budget as segments do.
 - **Readers left within seconds of a fall of the load:** 9 of 31 within 8 s, after minutes of copying. A peak now fades by the partition's size.
 

@@ -29,7 +29,7 @@ const (
 
 	// Copying a byte costs 1/copyCostDivisor as much as indexing it.
 	copyCostDivisor = 8
-	// A copy may always send minCopyBytesPerSecond, and minCopyBytesPerSpareCore more for each core after the first, which takes about 3% of that core.
+	// A copy may always send minCopyBytesPerSecond, and minCopyBytesPerSpareCore more for each core after the first, which takes about 5% of that core.
 	// The searches of a saturated node wait whatever the rate, and only the new replica relieves them (journal/readers.md).
 	minCopyBytesPerSecond, minCopyBytesPerSpareCore = 256 << 10, 16 << 20
 	// A copy of any size costs its receiver a flush, a compaction and several syncs.
