@@ -46,6 +46,7 @@ type Table struct {
 	// Current is nil if the table is missing.
 	Current *pb.StatisticsTable
 
+	org  *catalog.Org
 	view *catalog.View
 	// index is nil if no generation uses the table.
 	index *generation.Index
@@ -71,7 +72,7 @@ func (p *Partition) ListTables() (tables []Table) {
 		}
 		for key, index := range indexes {
 			if current := view.FindStatisticsTable(uint64(key.ID), key.UUID); current != nil || view.Size.DocumentCount >= p.MinDocumentCount {
-				tables = append(tables, Table{Key{org.Name, key}, current, view, index, p.Keys.MeasureKeyShare(org.Hash), p.MinDocumentCount})
+				tables = append(tables, Table{Key{org.Name, key}, current, org, view, index, p.Keys.MeasureKeyShare(org.Hash), p.MinDocumentCount})
 			}
 		}
 	}
@@ -138,8 +139,11 @@ func (t *Table) sampleIndex(ctx context.Context) (*pb.StatisticsTable, error) {
 		return nil, fmt.Errorf("the index has %d of %d documents", indexedCount, t.view.Size.DocumentCount)
 	}
 	table, err := view.Index.BuildStatisticsTable(t.keyShare, rand.Uint64(), new(pressure.Yielder).Yield)
-	if err == nil {
-		table.TextRevision = uint64(view.Catalog.TextRevision)
+	if err != nil {
+		// No query reads a generation that is not ready, so nothing else may find its damaged segment.
+		t.index.ReportIndexError(t.org, err)
+		return nil, err
 	}
-	return table, err
+	table.TextRevision = uint64(view.Catalog.TextRevision)
+	return table, nil
 }
