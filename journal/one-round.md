@@ -1,0 +1,55 @@
+# Can a split organization's search take one round?
+
+## Problem
+
+On 100 machines a query of the largest organization took seven round trips in series, and its search 4 of 59 ms. With a [table of statistics](statistics-table.md), only the memberships still order the rounds:
+they are in the home partition's log, the ACLs are in all, and each hit must have been readable at one instant. No readable document may be missing either.
+
+## Steps
+
+| Step | Round trips behind the router | Calls and barriers for *k* partitions |
+| --- | --- | --- |
+| [Before](two-rounds.md) | 4 to 6 | 2*k* or more; *k* + 1 |
+| **Home first:** it resolves the user and scores, and then the others do | 4 | *k*; *k* |
+| **One round,** with guessed principals, generation and statistics | 2 | *k*; *k* |
+| **Pinned confirmation:** a search confirms only the records in its view, while it runs | Saves one on a busy partition | |
+
+RESULTS
+
+## Why no second resolution is needed
+
+The router keeps each replica's last position, its *token*, with the ID of that replica's catalog, because [a recovery reuses positions](bugs/recover_reuses_search_positions.md).
+A page whose dependencies were all written at or before the tokens is the page of the search's start. I had [rejected this](two-rounds.md#rejected), since a router's tokens are dozens of ACL changes old.
+But that test asked whether *any* ACL had changed. Only a document that the user could read at the token, and that would be on the page now, can be wrongly missing.
+
+The grant index already answers that. It never removes a grant between two builds, so such a document still reaches the ACL check, and the check notes its last write. Nothing has to be searched twice.
+
+| Wrong guess | How it showed | Fix |
+| --- | --- | --- |
+| The grant index keeps every grant. | By reading the code: a principal loses its ID with its last ACL, and its grants cannot be found then. | The index records when each name lost its ID. |
+| Few rejected documents are recent. | 2.4% of the queries took a further round with only a few edits for each token's age, and 100 routers would see about 200. The newest segments are too small for masks, so other users' edits reach the ACL check. | The 32 most recent rejections are looked up in the grants. |
+| A router can remember each user's groups. | By arithmetic: among 100 routers, one sees an agent of the largest organization every 10 s, and that agent's groups change every 2 s. | The router copies all memberships, and every reply of the home partition brings the changes. |
+
+A search for a document that was just written always takes the further round, which is one call to the home partition. The benchmark's visibility probes are such searches.
+
+## Texts and thresholds
+
+A missing text costs a round, which then sets the p99. So a call returns texts until the chance that a further hit is on the page, by the binomial distribution, is 2% of its share of the keys.
+After home first, that partition's scores are a second sample and lower the count. Its threshold may be too high for 0.2% of the pages, in place of 2%.
+
+One round has no threshold. A router therefore still asks the home partition first from four partitions and 16 million postings on. **That limit is a guess;** partitions of that size were not measured.
+
+## The model
+
+`TestHomeFirstKeepsEveryProperty` runs the real coordinator with up to three writes, tokens from any earlier state or from before a recovery, and every guess of two groups. It finds no violation in 2.1 million executions of a first page.
+It finds each of nine planted defects: three omitted barriers, a reused catalog ID, a token that is one too high, lost write timestamps, lost rejections, and a home partition that accepts any principals or any generation.
+It has one document, and no grant index; `TestNoDocumentIsMissedThatLostItsReaderAfterTheRejectionTimestamp` covers that.
+
+## Not built
+
+| Option | State |
+| --- | --- |
+| Witnesses: the router asks a second voter beside the search, so no barrier is in series | Next. In a simulation fitted to 100 machines, the largest organization's p99 was 146 ms before, 133 with witnesses alone, 112 with one round, and 81 with both. They need *skip marks*: a write waits for every voter, or for a quorum that has marked the late ones. Readers would need marks too, and one refused answer among eight costs the whole gain. |
+| Read leases | Rejected. They were 14% faster than witnesses at light load in that simulation, but assume bounded clock drift, also while a machine is paused. A dead replica would block revocations until its lease ends. |
+| Typos and `name:value` | They take the earlier rounds, in which all partitions agree on the query's expansion. So does a router's first search in each generation. |
+| Guesses for an organization with synonyms, or with over 50,000 memberships | It takes home first. The router would need the analyzed synonyms, or a partial copy. |
