@@ -15,8 +15,6 @@ import (
 const (
 	// A router parses no query over maxQueryBytes, and follows at most maxPrincipals of one user.
 	maxQueryBytes, maxPrincipals = 1 << 10, 512
-	// From minHomeFirstPartitions and minHomeFirstPostings on, the threshold from the home partition is worth a round.
-	minHomeFirstPartitions, minHomeFirstPostings = 4, 16 << 20
 	// entryOverheadBytes approximates the heap of a membership beyond its names.
 	entryOverheadBytes = 64
 )
@@ -31,6 +29,7 @@ type Copy struct {
 	fetchTime    time.Time
 	initialBytes uint32
 	isOutdated   atomic.Bool
+	peakUtilization
 
 	mutex sync.Mutex
 	// groups has those that each principal is directly in, at timestamp.
@@ -110,13 +109,8 @@ func (g Guesser) GuessSearch(query *pb.SearchRequest) (*pb.SearchRequest, *pb.Pr
 		query.GenerationId, query.Statistics = g.generationID, search.EncodeTableStatistics(parsed.Plan, g.table, query.ListsTerms)
 		query.Statistics.Expansion = parsed.GetExpansion()
 	}
-	var postingCount uint64
-	for _, frequency := range query.Statistics.GetChunkFrequencies() {
-		postingCount += frequency
-	}
 	principals := g.resolveUser(query.User)
-	usesThreshold := !query.CountTotal && query.Sort == nil
-	if principals == nil || usesThreshold && g.partitionCount >= minHomeFirstPartitions && postingCount >= minHomeFirstPostings {
+	if principals == nil || g.prefersThreshold(query, g.partitionCount) {
 		return nil, nil
 	}
 	return query, principals

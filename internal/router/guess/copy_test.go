@@ -3,6 +3,7 @@ package guess
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -55,19 +56,40 @@ func TestCopyGuessesNothingCostly(t *testing.T) {
 		texts = append(texts, fmt.Sprint("user:many>group:", i))
 	}
 	source, scheme := newTestSource(t, texts...)
-	copied, frequent := newCopy(testKey, source, scheme), &pb.Statistics{TableId: 1, ChunkFrequencies: []uint64{minHomeFirstPostings}}
-	for name, test := range map[string]struct {
-		query          *pb.SearchRequest
-		partitionCount int
-		expectsGuess   bool
-	}{
-		"many groups":                      {&pb.SearchRequest{User: "many"}, 2, false},
-		"long query":                       {&pb.SearchRequest{Query: strings.Repeat("a ", maxQueryBytes)}, 2, false},
-		"frequent term on many partitions": {&pb.SearchRequest{After: &pb.SearchAfter{}, Statistics: frequent}, minHomeFirstPartitions, false},
-		"frequent term on few partitions":  {&pb.SearchRequest{After: &pb.SearchAfter{}, Statistics: frequent}, minHomeFirstPartitions - 1, true},
-	} {
-		query, _ := copied.NewGuesser(test.partitionCount).GuessSearch(test.query)
-		require.Equal(t, test.expectsGuess, query != nil, name)
+	for name, query := range map[string]*pb.SearchRequest{"many groups": {User: "many"}, "long query": {Query: strings.Repeat("a ", maxQueryBytes)}} {
+		guessed, _ := newCopy(testKey, source, scheme).NewGuesser(2).GuessSearch(query)
+		require.Nil(t, guessed, name)
+	}
+}
+
+func TestBusyNodesMakeARankedSearchAskTheHomePartitionFirst(t *testing.T) {
+	source, scheme := newTestSource(t)
+	copied := newCopy(testKey, source, scheme)
+	listUnguessed := func() (names []string) {
+		for name, test := range map[string]struct {
+			termCount, frequency, partitionCount int
+			countsTotal                          bool
+		}{
+			"short": {2, minHomeFirstPostings, 8, false}, "long": {maxShortTermCount + 1, minHomeFirstPostings, 8, false}, "rare": {2, 10, 8, false},
+			"few partitions": {2, minHomeFirstPostings, minHomeFirstPartitions - 1, false}, "total": {2, minHomeFirstPostings, 8, true},
+		} {
+			statistics := &pb.Statistics{TableId: 1, ChunkFrequencies: slices.Repeat([]uint64{uint64(test.frequency)}, test.termCount)}
+			query := &pb.SearchRequest{After: &pb.SearchAfter{}, Statistics: statistics, CountTotal: test.countsTotal}
+			if guessed, _ := copied.NewGuesser(test.partitionCount).GuessSearch(query); guessed == nil {
+				names = append(names, name)
+			}
+		}
+		return names
+	}
+	// Each search has one node with load, and seven idle ones.
+	for _, test := range []struct {
+		load     float32
+		expected []string
+	}{{2, nil}, {5, []string{"short"}}, {20, []string{"short", "long"}}, {1, nil}} {
+		for i := range 8 * 20 {
+			copied.RecordReport(&pb.NodeReport{CoreCount: 8, Load: []float32{test.load, 0}[min(i%8, 1)]})
+		}
+		require.ElementsMatch(t, test.expected, listUnguessed(), "load %v", test.load)
 	}
 }
 

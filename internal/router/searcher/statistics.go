@@ -19,7 +19,7 @@ func (s *Searcher) FetchStatistics(ctx context.Context, query *pb.SearchRequest)
 	var scheme *analysis.Scheme
 	reply, err := followGenerationChanges(ctx, query, func() (*pb.PartitionStatistics, error) {
 		reply, err := followMapChanges(ctx, s, query, func(current *clustermap.Map) (*pb.PartitionStatistics, error) {
-			return s.newDistributedSearch(ctx, current.FindPartitions(orgRange), query).CollectStatistics(s.guessGenerationID(query))
+			return s.newDistributedSearch(ctx, current.FindPartitions(orgRange), query, nil).CollectStatistics(s.guessGenerationID(query))
 		})
 		if err == nil {
 			scheme, err = s.fetchScheme(ctx, reply.GenerationId, reply.GenerationName)
