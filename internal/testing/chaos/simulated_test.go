@@ -106,6 +106,10 @@ func drawSimulatedSchedule(seed uint64) Schedule {
 	if seed%busySeedInterval != 0 {
 		schedule.TrafficDivisor, schedule.RepairedOrgs, schedule.DocumentCount = 6, nil, schedule.DocumentCount/2
 	}
+	if seed%7 < 2 {
+		// The partitions of an organization are then on different nodes, and the busiest get readers.
+		schedule.NodeCount, schedule.HotReadsPerSecond = schedule.NodeCount+4, 1
+	}
 	for name := range strings.FieldsFuncSeq(*simulatedBugs, func(r rune) bool { return r == ',' }) {
 		schedule.Bugs = append(schedule.Bugs, fault.Bug(name))
 	}
