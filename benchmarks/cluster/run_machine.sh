@@ -28,8 +28,8 @@ if [[ " ${generators[*]} " != *" $host "* ]]; then
   exit 2
 fi
 
-# A generator has memory to spare, and its collections delay the requests that it times.
-export GOGC=${GENERATOR_GOGC:-400} GOMEMLIMIT=${GENERATOR_GOMEMLIMIT:-24GiB} TMPDIR=$work_directory
+# Each collection stops all threads, and waits for any whose core the host has taken.
+export GOGC=${GENERATOR_GOGC:-2000} GOMEMLIMIT=${GENERATOR_GOMEMLIMIT:-8GiB} TMPDIR=$work_directory
 if [ "$host" != "${generators[0]}" ]; then
   exec "$scripts/start_generator.sh" "$binary" "$credentials" "$log_directory" "$host"
 fi

@@ -15,8 +15,8 @@ const (
 	windowDuration = 10 * time.Second
 	// A machine has finished a transfer when its files have finishedShare of their final size.
 	finishedShare = 0.99
-	// A generator limits a window if it begins 1% of its queries later than a third of the latency limit, or has hardly a core left.
-	maxGeneratorDelay     = queryLatencyLimit / 3
+	// The generators limit a window if they begin 1% of its queries later than a sixth of the latency limit, or one has hardly a core left.
+	maxGeneratorDelay     = queryLatencyLimit / 6
 	minGeneratorIdleCores = 0.5
 )
 
@@ -91,7 +91,7 @@ func measureFinish(samples []recordedSample, categoryPrefix string, start, end h
 		return float64(s.FileBytes[category]) >= finishedShare*float64(last[category])
 	})
 	finish.MachineFigures, _ = computeFigures(selected, selectPeriod(0, selected[index].RunTime))
-	finish.Name, finish.Duration = selected[index].Machine, selected[index].RunTime-start
+	finish.Name, finish.Duration = selected[index].Machine, max(0, selected[index].RunTime-start)
 	return finish, true
 }
 
@@ -102,9 +102,12 @@ type Window struct {
 	// Period is the last one that had begun by the middle of the window.
 	Period  string          `json:"period"`
 	Figures history.Figures `json:"figures"`
-	// These are the worst generator's: the p99 of the time until it began a query, and that of its queries.
+	// GeneratorDelay is the p99 of the time until a query's generator began it.
 	GeneratorDelay time.Duration `json:"generator_delay_p99_ns"`
-	GeneratorP99   time.Duration `json:"generator_query_p99_ns"`
+	// QueryCounts has each generator's queries. Those of a late one go to the others.
+	QueryCounts []int64 `json:"query_counts"`
+	// GeneratorP99 is that of the worst generator's queries.
+	GeneratorP99 time.Duration `json:"generator_query_p99_ns"`
 	// MedianGeneratorP99 is far below GeneratorP99 if one generator is slow.
 	MedianGeneratorP99 time.Duration `json:"median_generator_query_p99_ns"`
 	// GeneratorIdleCores is the least of any generator, or nil without their monitors.
@@ -125,11 +128,16 @@ type counterSample struct {
 func newWindow(first, last counterSample) (window Window, hasQueries bool) {
 	window = Window{Start: first.time, End: last.time}
 	var p99s []time.Duration
+	var queryCounts []int64
+	var delays workload.LatencyHistogram
 	for i := range min(len(first.generators), len(last.generators)) {
 		before, after := &first.generators[i], &last.generators[i]
-		window.GeneratorDelay = max(window.GeneratorDelay, after.SendDelays.FindPercentileSince(&before.SendDelays, 99))
-		p99s = append(p99s, after.QueryLatencies.FindPercentileSince(&before.QueryLatencies, 99))
+		for bucket := range delays {
+			delays[bucket] += after.SendDelays[bucket] - before.SendDelays[bucket]
+		}
+		p99s, queryCounts = append(p99s, after.QueryLatencies.FindPercentileSince(&before.QueryLatencies, 99)), append(queryCounts, after.Queries-before.Queries)
 	}
+	window.GeneratorDelay, window.QueryCounts = delays.FindPercentileSince(new(workload.LatencyHistogram), 99), queryCounts
 	summary := history.SummarizeDurations(p99s)
 	window.MedianGeneratorP99, window.GeneratorP99 = summary.P50, summary.Max
 	return window, summary.Max > 0

@@ -226,7 +226,7 @@ func (r *breakdownRecorder) summarizeMachines(b *Breakdown) error {
 		period.Machines = r.machines.summarizeIntervals(period.Name, selectPeriod(period.Start, period.End))
 	}
 	for _, measureTransfer := range r.transfers {
-		if transfer := measureTransfer(); len(transfer.Finishes) > 0 {
+		if transfer := measureTransfer(); len(transfer.Finishes) > 0 && transfer.Duration >= monitorSampleInterval {
 			b.Transfers = append(b.Transfers, transfer)
 		}
 	}

@@ -53,7 +53,7 @@ func TestWindowNamesAGeneratorThatBeginsItsQueriesLate(t *testing.T) {
 	require.True(t, hasQueries)
 	require.False(t, window.isLimitedByGenerator())
 
-	last.generators[1].QueryLatencies[slowBucket], last.generators[1].SendDelays[slowBucket] = 2, 2
+	last.generators[1].QueryLatencies[slowBucket], last.generators[1].SendDelays[slowBucket] = 4, 4
 	window, _ = newWindow(first, last)
 	require.True(t, window.isLimitedByGenerator())
 	require.Greater(t, window.GeneratorP99, 100*window.MedianGeneratorP99)

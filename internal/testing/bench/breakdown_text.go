@@ -34,7 +34,7 @@ func formatPercentiles(latency history.Latency) string {
 func (b *Breakdown) formatTables(coreCount int) string {
 	text := b.formatLatencies(coreCount) + b.formatTransfers() + b.formatUsage() + b.formatBalance() + b.formatProfiledQueries() + b.formatWindows()
 	if uncertainty := b.ClockUncertainty; uncertainty.Count > 0 {
-		text += fmt.Sprintf("\nFor the check, %d queries of followers were widened by the uncertainty of their clocks: p50 %s, p99 %s, at most %s\n",
+		text += fmt.Sprintf("\nFor the check, %d moves of queries to another generator's clock widened them: p50 %s, p99 %s, at most %s\n",
 			uncertainty.Count, formatDuration(uncertainty.P50), formatDuration(uncertainty.P99), formatDuration(uncertainty.Max))
 	}
 	if len(b.Warnings) > 0 {
@@ -60,7 +60,7 @@ func formatBrokenGuards(figures history.Figures, duration time.Duration) string 
 func (b *Breakdown) formatLatencies(coreCount int) string {
 	var rows []string
 	for _, p := range b.Periods {
-		if f := p.Figures; f.RequestCount > 0 {
+		if f := p.Figures; f.RequestCount > 1 {
 			rows = append(rows, fmt.Sprintf("%s\t%.1f s\t%.0f%%\t%s\t%s\t%.0f; %.0f\t%s\t%s\t%.0f\t%.3f%%\t%s", p.Name, (p.End-p.Start).Seconds(), 100*float64(p.TrafficCoreCount)/float64(coreCount),
 				formatPercentiles(f.Queries), formatPercentiles(f.LargestOrgQueries), convertToMilliseconds(f.WorstWindowP99), convertToMilliseconds(f.WorstLargestOrgWindowP99),
 				formatPercentiles(p.Machines.PeerRoundTrip), formatPercentiles(f.Revocations), convertToMilliseconds(f.Edits.P99), 100*f.GetDegradedShare(), formatBrokenGuards(f, p.End-p.Start)))
@@ -196,5 +196,5 @@ func (b *Breakdown) formatWindows() string {
 			convertToMilliseconds(w.MedianGeneratorP99), convertToMilliseconds(w.GeneratorP99), convertToMilliseconds(w.GeneratorDelay), idleCores, verdict))
 	}
 	return formatTable("Each 10 s, as p99 in ms",
-		"From\tPeriod\tQueries a second\tAll\tLargest organization\tRevocations\tDegraded\tBy generator: median; worst\tWorst delay of a generator\tLeast idle cores\tBottleneck", rows)
+		"From\tPeriod\tQueries a second\tAll\tLargest organization\tRevocations\tDegraded\tBy generator: median; worst\tGenerators' delay\tLeast idle cores\tBottleneck", rows)
 }

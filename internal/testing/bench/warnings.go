@@ -18,6 +18,9 @@ const (
 
 var logRecordPattern = regexp.MustCompile(`\blevel=(\w+) msg=("(?:[^"\\]|\\.)*"|\S+)`)
 
+// numberPattern matches the IDs and terms that Raft puts into its messages.
+var numberPattern = regexp.MustCompile(`\b[0-9a-f]*[0-9][0-9a-f]*\b`)
+
 // Warning counts the log records above the level INFO that have one message.
 type Warning struct {
 	Message      string `json:"message"`
@@ -41,7 +44,7 @@ func readWarnings(paths []string) ([]Warning, error) {
 				if match[1] == "INFO" || match[1] == "DEBUG" {
 					continue
 				}
-				message = match[1] + " " + match[2]
+				message = match[1] + " " + numberPattern.ReplaceAllString(match[2], "N")
 			}
 			example := cmp.Or(warnings[message].Example, strings.TrimSpace(line[:min(len(line), maxWarningExampleBytes)]))
 			warnings[message] = Warning{Message: message, Count: warnings[message].Count + 1, MachineCount: 1, Example: example}

@@ -49,6 +49,8 @@ type Figures struct {
 	RefusedCount int64 `json:"refused_count"`
 	// FailedCount counts unknown outcomes and requests that were dropped unsent.
 	FailedCount int64 `json:"failed_count"`
+	// DroppedCount is the part of FailedCount that a generator did not send, because it had too many requests in flight.
+	DroppedCount int64 `json:"dropped_count,omitempty"`
 	// RetriedCount counts fresh answers and acknowledgements that came after a failed attempt.
 	RetriedCount int64 `json:"retried_count"`
 }
@@ -85,7 +87,14 @@ func (f *Figures) WriteText(w io.Writer) error {
 		fmt.Sprintf("Worst query p99 in a 10 s window: %s; largest organization: %s\n",
 			format(f.WorstWindowP99), format(f.WorstLargestOrgWindowP99))+
 		fmt.Sprintf("Of %d requests, %d were stale, %d refused, %d failed and %d needed a retry (%.4f%%)\n",
-			f.RequestCount, f.StaleCount, f.RefusedCount, f.FailedCount, f.RetriedCount, 100*f.GetDegradedShare()))
+			f.RequestCount, f.StaleCount, f.RefusedCount, f.FailedCount, f.RetriedCount, 100*f.GetDegradedShare())+f.formatDropped())
+}
+
+func (f *Figures) formatDropped() string {
+	if f.DroppedCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d of the failed ones were never sent, because their generator had too many in flight\n", f.DroppedCount)
 }
 
 type sampleKind uint8
@@ -180,7 +189,9 @@ func summarizeSamples(samples []sample) Figures {
 		case s.IsRefused:
 			f.RefusedCount++
 		case s.IsFailed || s.IsDropped:
-			f.FailedCount++
+			if f.FailedCount++; s.IsDropped {
+				f.DroppedCount++
+			}
 		case s.IsRetried:
 			f.RetriedCount++
 		}

@@ -45,15 +45,30 @@ func (c *clockOffset) getBounds(followerTime history.Time) (minOffset, maxOffset
 	return c.min - margin, c.max + margin
 }
 
-// convertSearch moves a follower's scheduled search to the leader's clock. Its interval then contains the real one, so that
-// no correct answer is a violation, and its latency stays exact. It returns by how much the interval has grown.
+// convertSearch moves a follower's scheduled search to the leader's clock.
 func (c *clockOffset) convertSearch(search *history.Search) (growth time.Duration) {
-	startOffset, _ := c.getBounds(search.Start)
-	_, endOffset := c.getBounds(search.End)
+	return shiftSearch(search, c.getBounds)
+}
+
+// revertSearch moves a scheduled search from the leader's clock to the follower's.
+func (c *clockOffset) revertSearch(search *history.Search) (growth time.Duration) {
+	return shiftSearch(search, func(leaderTime history.Time) (minOffset, maxOffset time.Duration) {
+		// The follower's time is not known exactly, so take the wider bounds of its earliest and its latest value.
+		earlyMin, earlyMax := c.getBounds(leaderTime - c.max - c.stepSize)
+		lateMin, lateMax := c.getBounds(leaderTime - c.min)
+		return -max(earlyMax, lateMax), -min(earlyMin, lateMin)
+	})
+}
+
+// shiftSearch leaves search with an interval that contains the real one, so that no correct answer is a violation, and with
+// its exact latency. It returns by how much the interval has grown.
+func shiftSearch(search *history.Search, getBounds func(history.Time) (minOffset, maxOffset time.Duration)) (growth time.Duration) {
+	startOffset, _ := getBounds(search.Start)
+	_, endOffset := getBounds(search.End)
 	search.Start, search.Scheduled, search.End = search.Start+startOffset, search.Scheduled+endOffset, search.End+endOffset
 	if page := search.FirstPage; page != nil {
-		pageOffset, _ := c.getBounds(page.Start)
-		page.Start += pageOffset
+		pageOffset, _ := getBounds(page.Start)
+		search.FirstPage = &history.FirstPage{Start: page.Start + pageOffset, Documents: page.Documents}
 	}
 	return endOffset - startOffset
 }

@@ -48,8 +48,7 @@ type Counters struct {
 	QueryLatencies LatencyHistogram
 	// SendDelays has the time from each query's scheduled time until the generator began it.
 	SendDelays LatencyHistogram
-	// ClockUncertainties has, for each query that a follower sent to the largest organization, by how much its interval
-	// in the leader's history exceeds the real one.
+	// ClockUncertainties has, for each move of a query to another generator's clock, by how much its interval has grown.
 	ClockUncertainties LatencyHistogram
 }
 

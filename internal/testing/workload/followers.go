@@ -21,16 +21,21 @@ const notifyTimeout = 3 * attemptTimeout
 
 // follower is the connection to another generator.
 type follower struct {
-	address string
-	client  *rpc.Client
-	// clockOffset belongs to keepSharedSearchesRecorded while that runs.
-	clockOffset clockOffset
+	address    string
+	client     *rpc.Client
+	shardIndex int
+	// deliveries has the searches for its history, on the leader's clock.
+	deliveries searchQueue
+	// These two belong to keepSearchesExchanged while that runs.
+	pendingDeliveries []history.Search
+	clockOffset       clockOffset
 }
 
 // followerSet is the other generators of a run. The zero value has none.
 type followerSet struct {
 	members         []*follower
 	lastIntervalID  atomic.Uint64
+	planner         *planner
 	transfers       errgroup.Group
 	cancelTransfers context.CancelFunc
 
@@ -41,20 +46,22 @@ type followerSet struct {
 
 func (w *Workload) connectFollowers(ctx context.Context, config Config) error {
 	transferCtx, cancelTransfers := context.WithCancel(context.WithoutCancel(ctx))
-	w.followers.cancelTransfers = cancelTransfers
+	w.followers.cancelTransfers, w.followers.planner = cancelTransfers, newPlanner(w.events.shardCount)
 	for index, address := range config.GeneratorAddresses {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err != nil {
 			return fmt.Errorf("connect to the generator at %s: %w", address, err)
 		}
 		_, err = io.WriteString(connection, buildHandshakeMessage(config.Token))
-		f := &follower{address: address, client: rpc.NewClient(connection)}
+		f := &follower{address: address, shardIndex: index + 1, client: rpc.NewClient(connection)}
 		w.followers.members = append(w.followers.members, f)
 		assignment := Assignment{config.RouterURLs, config.Corpus, config.Seed, Shard{index + 1, len(config.GeneratorAddresses) + 1}, config.ProfiledQueryShare}
 		if err := cmp.Or(err, f.callMethod(ctx, "Start", assignment, new(Empty))); err != nil {
 			return fmt.Errorf("%w; it must have the same token and version", err)
 		}
-		w.followers.transfers.Go(func() error { return f.keepSharedSearchesRecorded(transferCtx, w) })
+	}
+	for _, f := range w.followers.members {
+		w.followers.transfers.Go(func() error { return f.keepSearchesExchanged(transferCtx, w) })
 	}
 	return nil
 }
@@ -107,14 +114,6 @@ func (s *followerSet) beginInterval() IntervalID {
 
 func (s *followerSet) endInterval(id IntervalID, record history.Record) {
 	notifyFollowers[Empty](s, "EndInterval", IntervalEnd{id, record.Admin, record.Fault})
-}
-
-// endTransfers returns once the leader's history has the shared searches that have ended.
-func (s *followerSet) endTransfers() error {
-	if s.cancelTransfers != nil {
-		s.cancelTransfers()
-	}
-	return s.transfers.Wait()
 }
 
 func (s *followerSet) checkHistories(ctx context.Context) ([]*history.Share, error) {

@@ -24,7 +24,7 @@ const (
 // buildHandshakeMessage returns the first bytes of a connection, which name the protocol's version and show
 // that the caller has the cluster's token.
 func buildHandshakeMessage(token string) string {
-	return fmt.Sprintf("genswitch-generator 2 %x\n", sha256.Sum256([]byte(token)))
+	return fmt.Sprintf("genswitch-generator 3 %x\n", sha256.Sum256([]byte(token)))
 }
 
 // GeneratorConfig describes a generator that follows another.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/genswitch/genswitch/internal/base/workerpool"
 	"github.com/genswitch/genswitch/internal/testing/history"
 )
 
@@ -40,9 +41,9 @@ func (s *loadedSample) drawDocument(random *rand.Rand) (document history.Documen
 // startLoadQueries sends ordinary queries, open-loop, until stop. Each comes with a probe for an
 // acknowledged document, which a fresh answer must hold.
 func (w *Workload) startLoadQueries(ctx context.Context, queriesPerSecond float64, loaded *loadedSample) (stop func()) {
-	r := &trafficRun{Workload: w, requestCtx: ctx, querySlots: make(chan struct{}, defaultMaxInFlight), probeSlots: make(chan struct{}, defaultMaxInFlight)}
-	random := deriveRandom(w.events.random)
 	arrivalCtx, stopArrivals := context.WithCancel(ctx)
+	r := &trafficRun{Workload: w, requestCtx: ctx, workers: workerpool.New(arrivalCtx), querySlots: make(chan struct{}, defaultMaxInFlight), probeSlots: make(chan struct{}, defaultMaxInFlight)}
+	random := deriveRandom(w.events.random)
 	r.tasks.Go(func() {
 		start := w.recorder.GetTime()
 		for offset := range ScheduleArrivals(arrivalCtx, queriesPerSecond, random) {

@@ -129,11 +129,7 @@ func (w *Workload) recordSearch(search *history.Search) {
 	if search.Scheduled != 0 {
 		w.hitCount.Add(int64(len(search.Hits)))
 	}
-	if search.Org == sharedOrg && w.events.shardIndex > 0 {
-		w.sharedSearches.addSearch(search)
-	} else {
-		w.recorder.AddRecord(history.Record{Search: search})
-	}
+	w.routeSearch(search)
 }
 
 // runQuery sends and records search and, if readsNextPage, its second page.

@@ -40,6 +40,8 @@ func (w *weightedOrgs) drawOrg(random *rand.Rand) *orgLayout {
 type shardOrgs struct {
 	// ownOrgs are those whose writes and probes the shard sends, and whose answers it checks.
 	ownOrgs []*orgLayout
+	// owners has the index of each organization's shard.
+	owners []int
 	// The weights are numbers of documents, which follow Zipf's law.
 	writeTargets, queryTargets weightedOrgs
 	// writeShare and queryShare are the shard's fractions of the rates.
@@ -53,6 +55,7 @@ func selectOrgs(orgs []orgLayout, shard Shard) shardOrgs {
 	documentCounts, totalCount := make([]int, shard.Count), 0
 	for index := range orgs {
 		org, owner := &orgs[index], slices.Index(documentCounts, slices.Min(documentCounts))
+		selected.owners = append(selected.owners, owner)
 		documentCounts[owner] += org.DocumentCount
 		totalCount += org.DocumentCount
 		if owner == shard.Index {

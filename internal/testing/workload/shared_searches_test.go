@@ -77,6 +77,12 @@ func TestConvertedSearchContainsItsRealIntervalAndLittleMore(t *testing.T) {
 			require.LessOrEqual(t, search.Start, start, "seed %d", seed)
 			require.GreaterOrEqual(t, search.End, end, "seed %d", seed)
 			require.Equal(t, latency, search.End-search.Scheduled)
+
+			search = history.Search{Call: history.Call{Scheduled: start, Start: start, End: end}}
+			offset.revertSearch(&search)
+			require.LessOrEqual(t, search.Start, readFollowerClock(start), "seed %d", seed)
+			require.GreaterOrEqual(t, search.End, readFollowerClock(end), "seed %d", seed)
+			require.Equal(t, searchDuration, search.End-search.Scheduled)
 		}
 		require.EqualValues(t, seed%2, stepCount)
 		require.Less(t, history.SummarizeDurations(growths).P50, 2*time.Millisecond, "the mean round trip is over 6 ms")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/workerpool"
 	"github.com/genswitch/genswitch/internal/testing/history"
 )
 
@@ -100,6 +101,7 @@ type trafficRun struct {
 	// requestCtx outlives the arrivals, so that stopping does not turn requests into failures.
 	requestCtx             context.Context
 	tasks                  sync.WaitGroup
+	workers                *workerpool.Pool
 	querySlots, probeSlots chan struct{}
 	edits, permissions     writeStream
 	suspendedOrg           atomic.Pointer[orgLayout]
@@ -109,6 +111,7 @@ type trafficRun struct {
 // in flight, which it cancels after one attempt timeout. It may be called more than once.
 func (w *Workload) StartTraffic(traffic Traffic) (stop func()) {
 	notifyFollowers[Empty](&w.followers, "StartTraffic", traffic)
+	totalQueriesPerSecond := traffic.QueriesPerSecond
 	traffic.QueriesPerSecond *= w.events.queryShare
 	traffic.EditsPerSecond *= w.events.writeShare
 	traffic.PermissionChangesPerSecond *= w.events.writeShare
@@ -117,7 +120,7 @@ func (w *Workload) StartTraffic(traffic Traffic) (stop func()) {
 	newSlots := func() chan struct{} { return make(chan struct{}, cmp.Or(traffic.MaxInFlight, defaultMaxInFlight)) }
 	arrivalCtx, stopArrivals := context.WithCancel(context.Background())
 	requestCtx, cancelRequests := context.WithCancel(context.Background())
-	r := &trafficRun{Workload: w, traffic: traffic, requestCtx: requestCtx, querySlots: newSlots(), probeSlots: newSlots()}
+	r := &trafficRun{Workload: w, traffic: traffic, requestCtx: requestCtx, workers: workerpool.New(requestCtx), querySlots: newSlots(), probeSlots: newSlots()}
 	r.edits = writeStream{slots: newSlots(), drawEvent: func() (event, *event) { return w.events.drawEdit(r.drawEditedOrg()) }}
 	r.permissions = writeStream{slots: newSlots(), drawEvent: func() (event, *event) { return w.events.drawPermissionChange(w.events.drawOrg()) }}
 
@@ -129,6 +132,10 @@ func (w *Workload) StartTraffic(traffic Traffic) (stop func()) {
 	for range traffic.QueryClientCount {
 		random := deriveRandom(w.events.random)
 		r.tasks.Go(func() { r.runQueryClient(arrivalCtx, random) })
+	}
+	if w.events.shardCount > 1 && totalQueriesPerSecond > 0 && traffic.EditClientCount == 0 {
+		random := deriveRandom(w.events.random)
+		r.tasks.Go(func() { r.scheduleAdoptedQueries(arrivalCtx, totalQueriesPerSecond, random) })
 	}
 	if traffic.EditClientCount > 0 {
 		r.startEditClients(arrivalCtx)
@@ -151,7 +158,9 @@ func (r *trafficRun) scheduleArrivals(ctx context.Context) {
 	start := r.recorder.GetTime()
 	for offset := range ScheduleArrivals(ctx, rate, random) {
 		scheduled := start + offset
+		r.plans.addArrival(scheduled, r.recorder.GetTime())
 		switch draw := random.Float64() * rate; {
+		case draw < traffic.QueriesPerSecond && r.plans.findPlan(scheduled).isRelieved(r.events.shardIndex):
 		case draw < traffic.QueriesPerSecond:
 			r.startQuery(deriveRandom(random), r.events.queryTargets.drawOrg(random), scheduled)
 		case draw < traffic.QueriesPerSecond+traffic.EditsPerSecond:
@@ -166,7 +175,9 @@ func (r *trafficRun) scheduleArrivals(ctx context.Context) {
 func (r *trafficRun) startTask(slots chan struct{}, task func()) bool {
 	select {
 	case slots <- struct{}{}:
-		r.tasks.Go(func() {
+		r.tasks.Add(1)
+		r.workers.StartTask(func() {
+			defer r.tasks.Done()
 			defer func() { <-slots }()
 			task()
 		})

@@ -64,6 +64,7 @@ type Workload struct {
 	hitCount          atomic.Int64 // of scheduled queries
 	waitsForDiskSpace bool
 	tail              *tailRecorder
+	plans             planLog
 	sharedSearches    searchQueue
 	// analyses is the set of recordAnalyses.
 	analyses sync.Map
@@ -249,7 +250,7 @@ func (w *Workload) CloseAndCheck(ctx context.Context) (*history.Report, error) {
 }
 
 func (w *Workload) closeHistory() error {
-	transferErr := w.followers.endTransfers()
+	transferErr := w.followers.endTransfers(w)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for fault := range w.openFaults {
