@@ -14,7 +14,21 @@ they are in the home partition's log, the ACLs are in all, and each hit must hav
 | **One round,** with guessed principals, generation and statistics | 2 | *k*; *k* |
 | **Pinned confirmation:** a search confirms only the records in its view, while it runs | Saves one on a busy partition | |
 
-RESULTS
+## What each step gains
+
+A build with switches drew the variant at random for each query, so all variants saw the same load. The figures are from the router's profiles of the largest organization, which had 8 partitions and a table.
+
+| 4 nodes and 4 routers on 4 shared cores, 60,000 documents, 2 ms a round trip; one run, 800 queries each | p50; p99, ms | Rounds | Calls | Barriers | Search, ms | Confirmation, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| The earlier rounds | 19.7; 78 | 2.09 | 4.2 | 9.1 | 3.04 | 0.69 |
+| Home first | 20.2; 68 | 2.11 | 3.3 | 8.1 | 2.85 | 0.38 |
+| One round | 11.6; 57 | 1.12 | 2.3 | 8.2 | 2.80 | 0.33 |
+| And pinned confirmation | 11.4; 56 | 1.12 | 2.3 | 8.1 | 2.82 | 0.26 |
+
+Home first saves calls, and no latency. The further rounds here are mostly probes, and precede the second fix below.
+
+On 100 machines (`large`, one run, no violation), the largest organization took 1.2 rounds, 9 calls and 8.4 barriers, in place of 3.8, 40 and 18. It had 8 partitions in place of 16.
+But its 15 to 22 ms of search now ran on 24 nodes, which saturated at half of the load.
 
 ## Why no second resolution is needed
 
@@ -37,7 +51,16 @@ A search for a document that was just written always takes the further round, wh
 A missing text costs a round, which then sets the p99. So a call returns texts until the chance that a further hit is on the page, by the binomial distribution, is 2% of its share of the keys.
 After home first, that partition's scores are a second sample and lower the count. Its threshold may be too high for 0.2% of the pages, in place of 2%.
 
-One round has no threshold. A router therefore still asks the home partition first from four partitions and 16 million postings on. **That limit is a guess;** partitions of that size were not measured.
+One round has no threshold, and returns 40 texts for a page of 10 on eight partitions. Those took 7 to 8% of the busiest nodes' CPU time on 100 machines. Four texts a call in place of five would add a round to 3.6% of the pages.
+
+| `benchmarks/engine`, a partition of 2 GB; mean µs, range of three alternating runs | All | One word | `and` | Phrase | Paragraph (2% of the queries) |
+| --- | --- | --- | --- | --- | --- |
+| No threshold | 1,698–1,869 | 479–567 | 876–1,002 | 1,445–1,587 | 44,600–47,600 |
+| The sixth score, as from one of eight partitions | 1,022–1,273 | 179–231 | 454–580 | 891–1,067 | 31,100–38,300 |
+
+So the threshold saves a third, and not the 3 to 6% that [small partitions](fan-out.md) had shown. My first rule asked the home partition first from 16 million postings on. That followed the chunker and not the cost: on 100 machines it
+held for almost no query of the first generation, and for most of the second's (1.75 to 1.85 rounds), whatever the load. Now the nodes' reports decide: home first while searches take half the cores of any of the organization's nodes.
+A paragraph waits for three quarters, since two of its runs in series would set the p99. **This rule has not run on many machines.** A threshold remembered from earlier searches would need the same query and the same permissions on the same router.
 
 ## The model
 
