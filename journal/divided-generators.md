@@ -26,6 +26,7 @@ leaves the fastest recent round trip. A query's start gets the least offset and 
 | --- | --- |
 | Growth of an interval, 3 generators on loopback and 4 busy cores | p50 0.3 ms, at most 0.6 |
 | The same on separate machines, whose plain round trip had a median of 4 to 13 ms | p50 1.7 ms, p99 3.6, at most 4.3 |
+| The same at full size, with stalling generators | p50 2.4 ms, p99 15, at most 30 |
 | The same in a simulation with one-way delays of 0.2 ms plus an exponential 3 ms | p50 under 2 ms |
 | Planted defects that only the followers' queries could show: ignored removal of a member, older version applied, forgotten tombstone, ignored filter | All four found, and none without a defect (`TestQueriesOfFollowersShowDefectsInTheLargestOrganization`) |
 
@@ -41,7 +42,41 @@ There is one queue for each owner's organizations. With a single shuffled queue,
 
 Since the owners learn exact ranges, a load can also end early and the run go on. One try at full size is too expensive to lose to a slow load.
 
+At full size (ad09bc03, 13 generators), the load took 178 s and not 253. Nodes had become cheaper too, so the gain is not this change's alone.
+
+## Dividing was not enough
+
+I expected even shares to remove the generators from the figures. In that run they were the bottleneck in 29 of 33 windows, also at a quarter of the load, with delays of up to 3 s. A slow generator now delayed a thirteenth of *all* queries.
+
+| Suspect | Evidence |
+| --- | --- |
+| A large heap, or first touches of memory | No: a follower had 0.3 to 0.8 GB under traffic. |
+| A lock, or the history | Not needed as an explanation: the monitor, a separate process, stalled too. |
+| **Stolen cores** | Every window had a generator that had lost 3.8 to 5.5 of its 8 cores, even with 1.0 busy. Delays over 500 ms came with at least 5.2. |
+
+| Stolen cores of a follower, in 2 s at half of the load | Under 0.5 | 0.5 to 1.5 | 1.5 to 3 | 3 to 4 | 4 to 5 | More |
+| --- | --- | --- | --- | --- | --- | --- |
+| Samples | 493 | 271 | 243 | 146 | 97 | 11 |
+| Median round trip to its monitor, ms | 2.6 | 3.0 | 5.4 | 10 | 26 | 98 |
+
+The 46,600 failed requests all fell into windows with long delays, so they were probably dropped at the limit of requests in flight. The report now counts those separately.
+
+| Option | Verdict |
+| --- | --- |
+| Choose the best machines at the start | No: which ones are slow changes within 10 to 60 s, and most that were slow later had lost nothing during the load. |
+| Make the generator cheaper | Too little: stalls came at any load. Of its CPU time, 23% generates documents, mostly to draw query words, 22% is system calls and 8% decodes JSON. |
+| Leave a late generator's queries out of the figures | No: that drops load, and windows. |
+| Move organizations between generators | No: an organization's writes must stay on one clock. |
+| **The others send a late generator's queries** | Chosen |
+
+Each generator reports how late its arrivals are, with every exchange. A relieved one skips the queries that are due after it has learned of that, and still sends the earlier ones. The others add a Poisson stream of the same rate and
+organizations. The answers reach their owner through the leader, so their intervals grow twice. Collections are also rarer, since each must stop every thread (`GOGC` 2000, not 400; not measured by itself).
+
+With one of three generators on one machine stopped for two thirds of the time, in stalls of 20 to 200 ms, that one sent no query in the two windows that the stalls filled. The total stayed at 460 a second, with a p99 of 51 and 19 ms, and no violation.
+`TestAdoptedQueriesAreCheckedAgainstTheWritesOfTheirOwner` finds a planted leak through the adopted queries.
+
 ## What remains
 
-A slow generator now delays a tenth of all queries instead of all of one organization's, so it can still set the p99. Each window of the report names that case. Of a generator's CPU time under the live load, 23% generates
-documents, mostly to draw query words from them, 22% is system calls and 8% decodes JSON. The traffic has to stay comparable, so the remedy is more generators: up to 16 help on `large`.
+- A late generator still sends its writes and probes, so the p99 of edits and revocations includes its stalls. So do the queries in flight when a stall begins.
+- All exchanges pass the leader. While it is stalled, no relief begins or ends.
+- At most a third of the generators are relieved.

@@ -45,6 +45,9 @@ and had 14 and 23 stale answers of about 800. That case needs one of the first t
 
 On those 3 cores, a fifth of the time is now idle. Goroutine dumps showed 4.3 of the 8 requests waiting for the router's only parser, since a router with two processors leaves one to small requests.
 
+At full size (ad09bc03, one run), workers took 0.55 cores of the mean machine for 178 s, where dabfccc8's took about 0.8 for 253. The first 70 s ran at 3 GB/s, with up to 208 MB/s on the mean disk, which is near its limit.
+The last 10% took about 50 s with most cores idle, while replicas were moving. Which organizations were last was not recorded.
+
 ## What was left alone
 
 - The JSON library takes 4.5% of a load, and reads each body twice. A prototype that unescapes bodies itself saved 3 s a GB, but repeats the library's validation.
