@@ -13,7 +13,7 @@ const leaderlessTimeout = time.Second
 
 var (
 	errTooManyWaiters     = apierror.New(apierror.Unavailable, "it has no leader, and too many requests are waiting")
-	errLeaderlessDeadline = apierror.New(apierror.Unavailable, "it has no leader")
+	errLeaderlessDeadline = apierror.New(apierror.Unavailable, "it has no reachable leader")
 )
 
 type (
@@ -22,7 +22,7 @@ type (
 )
 
 // WithLeaderlessDeadline returns a context whose calls fail with Unavailable after deadline, once a replica has answered that
-// their group is leaderless. So successive calls share one wait for elections, but each has CallTimeout on a slow link.
+// their group is leaderless, or has a leader that does not answer. So successive calls share one wait for elections, but each has CallTimeout on a slow link.
 func WithLeaderlessDeadline(ctx context.Context, deadline time.Time) context.Context {
 	return context.WithValue(ctx, leaderlessDeadlineKey{}, deadline)
 }
@@ -47,7 +47,7 @@ func (d *Dispatcher) checkWaitLimit(ctx context.Context, id keyspace.PartitionID
 	if isLeaderless && hasLimit && !mayWait() {
 		return buildTimeoutError(id, errTooManyWaiters)
 	}
-	if isLeaderless && hasAnswer && hasDeadline && time.Now().After(deadline) {
+	if hasDeadline && time.Now().After(deadline) && (isLeaderless && hasAnswer || hasFailed && d.getLookup(id).hasSilentLeader()) {
 		return buildTimeoutError(id, errLeaderlessDeadline)
 	}
 	return nil
@@ -77,4 +77,12 @@ func (l *leaderLookup) isLeaderless() (isLeaderless, hasAnswer bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.leaderless.lastTime.Sub(l.leaderless.firstTime) >= leaderlessTimeout && time.Since(l.leaderless.lastTime) <= leaderlessTimeout, l.leaderless.hasAnswer
+}
+
+// hasSilentLeader reports whether a replica has recently named a leader whose last lookup has failed.
+func (l *leaderLookup) hasSilentLeader() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	report := l.reports[l.follower.ID]
+	return time.Since(report.receiveTime) <= confirmationTimeout && l.failureTimes[report.leader].After(l.reports[report.leader].receiveTime)
 }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,6 +73,29 @@ func TestLeaderlessDeadlineEndsOnlyCallsToGroupThatReportsNoLeader(t *testing.T)
 				require.WithinRange(t, time.Now(), startTime.Add(test.expectedDuration), startTime.Add(test.expectedDuration+time.Second), "%+v, isRead=%t: %v", test, isRead, err)
 			})
 		}
+	}
+}
+
+func TestLeaderlessDeadlineEndsCallToGroupWhoseLeaderIsSilent(t *testing.T) {
+	const deadlineDelay = 4 * time.Second
+	for _, test := range []struct {
+		silentIDs        []uint64
+		expectedDuration time.Duration
+	}{{[]uint64{1}, deadlineDelay}, {[]uint64{1, 2}, deadlineDelay}, {[]uint64{2}, CallTimeout}, {[]uint64{1, 2, 3}, CallTimeout}} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.leader.Store(1)
+			for id, node := range f.nodes {
+				node.silent.Store(slices.Contains(test.silentIDs, id))
+				node.refusal.Store(apierror.New(apierror.ReplicaNotReady, "not ready"))
+			}
+			startTime := time.Now()
+			ctx := WithLeaderlessDeadline(t.Context(), startTime.Add(deadlineDelay))
+			_, err := CallAnyReplica(ctx, f.Dispatcher, 1, func(ctx context.Context, client pb.DataClient) (*pb.AppendResponse, error) {
+				return client.Append(ctx, &pb.AppendRequest{})
+			})
+			require.True(t, apierror.HasCode(err, apierror.Unavailable), err)
+			require.WithinRange(t, time.Now(), startTime.Add(test.expectedDuration), startTime.Add(test.expectedDuration+time.Second), "%+v: %v", test, err)
+		})
 	}
 }
 
