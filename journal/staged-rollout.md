@@ -35,7 +35,6 @@ generation that answers them. The home partition evaluates them before the rollo
 | A rollout back to the previous generation | The route has one rollout, so one customer would block every stage of the next generation. |
 
 The recovery of a lost cluster map reads the route from the partitions, but does not replay a pin that none of them had logged.
-The history checker's workload does not pin; `TestRollbackOfOneOrganization*` and the controller's tests cover it.
 
 ## Checking
 

@@ -62,7 +62,7 @@ func (r *run) drawScheme(random *rand.Rand) string {
 }
 
 // maxConflictRetries is the number of switches in a job with a rollout, each of which can overtake one request.
-const maxConflictRetries = 7
+const maxConflictRetries = 8
 
 // retireGeneration pauses a generation, unless it is still the rollback target, and drops it. Each follows delay, and excuses nothing.
 func (r *run) retireGeneration(ctx context.Context, name string, delay time.Duration) {

@@ -13,6 +13,16 @@ func TestRolloutRules(t *testing.T) {
 		return newAdmin(call, AdminCutover, route, func(a *Admin) { a.Stage, a.IfEpoch = &stage, &ifEpoch })
 	}
 	moveOwn, moveOther := newStage(newCall(20, 22), own, 1, newRoute(2, own)), newStage(newCall(20, 22), other, 1, newRoute(2, other))
+	newPinnedRoute := func(epoch uint64, stage Stage) *Route {
+		route := newRoute(epoch, stage)
+		route.Pins = map[string]string{own.Orgs[0]: "g1"}
+		return route
+	}
+	newOwnRollback := func(route *Route) Record {
+		return newAdmin(newCall(30, 31), AdminRollback, route, func(a *Admin) { a.Stage, a.IfEpoch = &own, new(uint64(2)) })
+	}
+	moveBoth, pinOwn, most := newStage(newCall(20, 22), both, 1, newRoute(2, both)), newOwnRollback(newPinnedRoute(3, other)), Stage{Percent: 99.99}
+	mostAndOther := Stage{Percent: most.Percent, Orgs: other.Orgs}
 	fromG1, fromG2 := newProbe(newCall(40, 41), 1), newProbe(newCall(40, 41), 1, answerFromG2)
 	runRuleCases(t, listRecords(initialPut, newCreate(newCall(3, 4), false)), []ruleCase{
 		{"moved organization uses the earlier route", RuleNoEarlierRoute, listRecords(moveOwn), listRecords(fromG2), listRecords(fromG1)},
@@ -29,6 +39,11 @@ func TestRolloutRules(t *testing.T) {
 		{"stage moves every organization", RuleNoEarlierRoute, listRecords(moveOwn),
 			listRecords(newStage(newCall(30, 31), other, 2, newRoute(3, both))),
 			listRecords(newStage(newCall(30, 31), other, 2, &Route{Active: "g2", Epoch: 3}))},
+		{"pinned organization uses the earlier route", RuleNoEarlierRoute, listRecords(moveBoth, pinOwn), listRecords(fromG1), listRecords(fromG2)},
+		{"partial rollback moves another organization", RuleNoEarlierRoute, listRecords(moveBoth), listRecords(pinOwn), listRecords(newOwnRollback(newPinnedRoute(3, Stage{})))},
+		{"partial rollback does not pin", RuleNoEarlierRoute, listRecords(moveBoth), listRecords(pinOwn), listRecords(newOwnRollback(newRoute(3, other)))},
+		{"percentage moves a pinned organization", RuleNoEarlierRoute, listRecords(moveBoth, pinOwn),
+			listRecords(newStage(newCall(35, 36), most, 3, newPinnedRoute(4, mostAndOther))), listRecords(newStage(newCall(35, 36), most, 3, newRoute(4, mostAndOther)))},
 		{"route lookup loses the rollout", RuleNoEarlierRoute, listRecords(moveOwn),
 			listRecords(newAdmin(newCall(30, 31), AdminGetRoute, newRoute(2, own))),
 			listRecords(newAdmin(newCall(30, 31), AdminGetRoute, &Route{Active: "g1", Epoch: 2}))},

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -81,7 +82,7 @@ func (c *checker) checkEpoch(s subject, call *Admin) {
 		}
 	}
 	holds := call.Route.Epoch > known.Epoch ||
-		call.Route.Epoch == known.Epoch && call.Route.Active == known.Active && reflect.DeepEqual(call.Route.Rollout, known.Rollout)
+		call.Route.Epoch == known.Epoch && call.Route.Active == known.Active && reflect.DeepEqual(call.Route.Rollout, known.Rollout) && maps.Equal(call.Route.Pins, known.Pins)
 	s.checkRule(RuleNoEarlierRoute, holds, func() string {
 		return fmt.Sprintf("it returned the route %+v after another call had returned %+v", *call.Route, known)
 	})

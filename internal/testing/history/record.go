@@ -275,9 +275,11 @@ type Route struct {
 	// Pending means that some partition had not committed the route (status 202).
 	Pending bool     `json:"pending,omitempty"`
 	Rollout *Rollout `json:"rollout,omitempty"`
+	// Pins has the generation of each pinned organization.
+	Pins map[string]string `json:"pins,omitempty"`
 }
 
-// Stage selects the organizations of a partial cutover. Percent is below 100.
+// Stage selects the organizations of a partial cutover or rollback. Percent is below 100.
 type Stage struct {
 	Percent float64  `json:"percent,omitempty"`
 	Orgs    []string `json:"orgs,omitempty"`

@@ -172,7 +172,7 @@ func (t *timeline) findCompletedSwitch(at Time) (Route, *Admin) {
 // epoch. A switch with an unknown outcome stays possible forever, unless its if_epoch has passed.
 func (t *timeline) maySwitchTo(name, org string, epoch uint64, at Time) bool {
 	return slices.ContainsFunc(t.switches, func(call *Admin) bool {
-		isTarget := call.movesOrg(name, org) || call.Op == AdminRollback && call.Generation != name
+		isTarget := call.movesOrg(name, org) || call.Op == AdminRollback && call.Generation != name && call.Stage.selectsOrg(call.Generation, org)
 		switch {
 		case call.Start > at:
 			return false

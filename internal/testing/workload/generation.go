@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -71,6 +72,14 @@ func convertRoute(route *client.Route) *history.Route {
 	converted := &history.Route{Active: route.Active, Epoch: route.Epoch, Pending: len(route.PendingPartitions) > 0}
 	if rollout := route.Rollout; rollout != nil {
 		converted.Rollout = &history.Rollout{Generation: rollout.Generation, Stage: history.Stage{Percent: rollout.Percent, Orgs: rollout.Orgs}}
+	}
+	for _, pin := range route.Pins {
+		for _, org := range pin.Orgs {
+			if converted.Pins == nil {
+				converted.Pins = map[string]string{}
+			}
+			converted.Pins[org] = pin.Generation
+		}
 	}
 	return converted
 }
@@ -229,7 +238,7 @@ func (w *Workload) attemptSwitch(ctx context.Context, call history.Admin) error 
 		if call.Op == history.AdminCutover {
 			route, err = router.CutOver(ctx, call.Generation, buildCutoverRequest(&call))
 		} else {
-			route, err = router.RollBack(ctx, client.RollbackRequest{From: call.Generation, IfEpoch: call.IfEpoch})
+			route, err = router.RollBack(ctx, client.RollbackRequest{From: call.Generation, IfEpoch: call.IfEpoch, Orgs: cmp.Or(call.Stage, &history.Stage{}).Orgs})
 		}
 		call.Route = convertRoute(route)
 		return err
@@ -269,6 +278,11 @@ func (w *Workload) cutOverStage(ctx context.Context, name string, stage *history
 
 // RollBack retries a rollback until every partition has committed it.
 func (w *Workload) RollBack(ctx context.Context, from string) error {
-	call := history.Admin{Op: history.AdminRollback, Generation: from, FirstStart: w.recorder.GetTime()}
+	return w.rollBackStage(ctx, from, nil)
+}
+
+// rollBackStage is RollBack for the organizations that stage names, or for all if it is nil.
+func (w *Workload) rollBackStage(ctx context.Context, from string, stage *history.Stage) error {
+	call := history.Admin{Op: history.AdminRollback, Generation: from, Stage: stage, FirstStart: w.recorder.GetTime()}
 	return w.retryUntilDone(ctx, "roll back from "+from, isSwitchIncomplete, func() error { return w.attemptSwitch(ctx, call) })
 }

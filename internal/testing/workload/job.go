@@ -132,9 +132,15 @@ func (w *Workload) RunMainJob(ctx context.Context, job Job) (JobTimings, error) 
 	return timings, nil
 }
 
-// rollOut cuts over each stage in turn, and serves for stageDuration after it.
+// rollOut cuts over each stage in turn, and serves for stageDuration after it. Before the last of three or more, it rolls back
+// the organizations that the first has named, unless the cluster version is too low.
 func (w *Workload) rollOut(ctx context.Context, name string, stages []history.Stage, stageDuration time.Duration) error {
-	for _, stage := range stages {
+	for index, stage := range stages {
+		if index >= 2 && index == len(stages)-1 && len(stages[0].Orgs) > 0 {
+			if err := w.rollBackStage(ctx, name, &history.Stage{Orgs: stages[0].Orgs}); err != nil && !client.HasCode(err, client.CodeUpgradeBlocked) {
+				return err
+			}
+		}
 		if err := w.cutOverStage(ctx, name, &stage); err != nil {
 			return err
 		}
