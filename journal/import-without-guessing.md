@@ -12,8 +12,10 @@ Each earlier correction of a guess had moved the error to a similar input.
 | Refuse a file with any invalid line, as for CSV | A line that names its document withholds only what depends on it, and programs rely on that. The importer would also need the router's validation. |
 | **Refuse a file only if an invalid line names no document** | Chosen. The user gets every such line before any write. A pipe or an index cannot be read twice, so there the line withholds the rest, as in the router. |
 
+The check reads the file once more. On 103 MB of plain documents and a shared machine, it took 0.68 s, and 0.47 to 0.54 s once it no longer encoded the bulk lines (three runs each).
+Before that saving, the whole import into a local cluster took 2.3 s, against 1.4 and 1.6 s from a pipe.
+
 I first let malformed JSON name nothing. But one such line in a pipe then closed every later membership, also when it was repeated after its correction. So the importer keeps the router's rule for certain names.
-The cost is a second pass over each NDJSON file.
 
 ## Deny fields
 

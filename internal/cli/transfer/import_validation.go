@@ -106,7 +106,8 @@ func (f *inputFile) validateContent(ctx context.Context, refuseRow func(record))
 // validateNDJSON calls refuseLine for each invalid line that names no document, since that would withhold all later ones.
 func (f *inputFile) validateNDJSON(ctx context.Context, refuseLine func(record)) error {
 	denyPaths := f.options.Mapping.ListDenyPaths()
-	f.hasDenyPath = map[string]bool{}
+	f.hasDenyPath, f.options.isValidating = map[string]bool{}, true
+	defer func() { f.options.isValidating = false }()
 	err := f.readRecords(func(next record, _ error) bool {
 		if scope, affectsAccess := next.getScope(); affectsAccess && scope.ID == "" && !next.isPending() {
 			refuseLine(next)

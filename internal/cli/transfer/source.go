@@ -56,6 +56,9 @@ type SourceOptions struct {
 	PrincipalsAsText bool
 	// Mapping converts the hits of OpenSearch.
 	Mapping opensearch.Mapping
+
+	// isValidating leaves the line of each NDJSON record nil, which saves encoding it.
+	isValidating bool
 }
 
 // source yields records, and then io.EOF. Any other error ends the import.
