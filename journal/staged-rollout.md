@@ -36,6 +36,9 @@ generation that answers them. The home partition evaluates them before the rollo
 
 The recovery of a lost cluster map reads the route from the partitions, but does not replay a pin that none of them had logged.
 
+Each staged job of the fault tests pins its largest organization before the last percentage. Simulated seeds 1 to 14 passed, of which 3, 4, 7, 9, 10 and 13 have stages.
+A build that ignored pins when it chose a generation failed both seeds that it ran, 4 and 13, with 37 and 5 violations of `no_earlier_route`.
+
 ## Checking
 
 The checker's route rules now apply to each organization. They trust the route in a reply, so a server that moved too many organizations and
