@@ -172,25 +172,23 @@ func TestStateThatOtherBarriersMissIsNotConfirmed(t *testing.T) {
 
 func TestBarrierAlsoRequestsTheDigestsOfUncommittedEntries(t *testing.T) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
-		// Both followers log an entry, whose commit waits for their acknowledgements.
-		c.dropMessages(func(_ link, body *pb.RaftProtocolMessage) bool { return body.GetType() == int32(raftpb.MsgAppResp) })
-		proposed, follower := make(chan error), c.getHost(nodeB).GetGroup(1)
-		go func() {
-			_, _, err := c.proposeValue(nodeA, 1, 0)
-			proposed <- err
-		}()
-		synctest.Wait()
-		index := follower.GetStatus().CommitIndex + 1
-		require.NoError(t, follower.WaitForReadBarrier(t.Context()))
+		// Both followers log an entry, whose commit lacks their acknowledgements.
+		var requestedIndex atomic.Uint64
 		c.network.setFilter(func(_ link, message *pb.RaftMessage) bool {
-			if message.GetProtocol() != nil {
-				message.Digest = nil
+			if message.GetBarrierRequest() != nil {
+				requestedIndex.Store(message.Digest.GetRequestedIndex())
 			}
-			return message.FromMemberId != uint64(follower.memberID) && message.ToMemberId != uint64(follower.memberID) || message.Digest.GetRequestedIndex() == 0
+			return message.GetProtocol().GetType() != int32(raftpb.MsgAppResp)
 		})
-		require.NoError(t, <-proposed)
-		synctest.Wait()
-		require.NoError(t, follower.ConfirmState(t.Context(), index), "the follower can neither send nor get a further request")
+		leader := c.waitForLeader(1)
+		follower := c.getHost((leader + 1) % 3).GetGroup(1)
+		commitIndex := follower.GetStatus().CommitIndex
+		c.proposalTimeout = testTickInterval
+		_, _, err := c.proposeValue(leader, 1, 0)
+		require.Error(t, err)
+		require.NoError(t, follower.WaitForReadBarrier(t.Context()))
+		require.Equal(t, commitIndex, follower.GetStatus().CommitIndex)
+		require.Equal(t, commitIndex+1, requestedIndex.Load())
 	})
 }
 
