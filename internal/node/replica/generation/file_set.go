@@ -24,6 +24,8 @@ const (
 	deletionCostDivisor = 8
 	// A virtual machine that frees gigabytes of memory at once stalls its network for up to 100 ms at a time (journal/search-load.md).
 	releasedBytesPerSecond = 64 << 20
+	// That rate applies only while builds have 1/pacedReleaseSpaceDivisor of the disk. With less, moves and the next build wait for the space.
+	pacedReleaseSpaceDivisor = 4
 )
 
 // storedFile is an open segment file. It is immutable.
@@ -96,7 +98,7 @@ func (x *Indexer) releaseFile(removed *storedFile) {
 	if err := removed.Release(); err != nil {
 		x.Logger.Warn("cannot close a segment file", "path", removed.path, "error", err)
 	}
-	if state := x.Pressure.GetState(); state.HasSearches && !state.IsPaging && x.Pressure.HasSpace(pressure.Build) {
+	if state := x.Pressure.GetState(); state.HasSearches && !state.IsPaging && state.Space.GetBuildBytes() >= state.Space.TotalBytes/pacedReleaseSpaceDivisor {
 		ctxtime.TrySleep(x.context, time.Duration(byteCount)*time.Second/releasedBytesPerSecond)
 	}
 }
