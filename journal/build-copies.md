@@ -10,6 +10,17 @@ A replica with 27 copies outstanding used to build whichever unit came next. Lar
 | At the end of a build, 27 files of 44 MB drain in 10 s while all workers idle. | The same rule gives them the end of the queue. |
 | A sender that was silent for 10 s counted as lost, also while the unit waited for a worker or for its turn. The slowest receiver then indexed it itself. | The sender signals every 0.5 s. That also ends the request of a receiver that has gone. |
 
+### On 100 machines
+
+That did not end the duplicates. With a median copy budget of 140 MB/s, of which the nodes used half, they still indexed each text **1.47 times,** at 14.5 ns a byte.
+Three saturated nodes of one copyset each indexed half of its text, so none of that was a fast node helping a slow one. The causes are inferred from the code, and the changes have not run at that size.
+
+| Cause | Change |
+| --- | --- |
+| A unit claimed three times its text of disk space, also while it waited for another replica. With units of 128 MB that is about 13 GB, and the nodes had 1 to 11. Further units could not start, so workers were free to repeat those that had. | A unit claims space only while this node builds or receives it. |
+| A unit was overdue after 8.5 s at the latest, but eight workers on 1.3 free cores need 11 s for each. | That limit applies only on a node that builds nothing. |
+| Seven busy workers of eight counted as a free one. | A second build needs half of them idle. |
+
 ## Readers
 
 | Option | Bytes that the busiest replica sends, with 3 voters and 12 readers, in indexes of the partition |

@@ -11,10 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
@@ -281,4 +283,26 @@ func TestReplicaWhoseCopiesAreSlowBuildsUnitsItself(t *testing.T) {
 	buildOnReplicas(false, set.replicas[1])
 	builtCount, unitCount := countBuiltUnits(set.replicas[1])
 	require.Equal(t, unitCount, builtCount)
+}
+
+func TestUnitsThatWaitForTheirBuilderClaimNoDiskSpace(t *testing.T) {
+	set := newReplicaSet(t, 2, 200)
+	buildOnReplicas(false, set.replicas[0])
+	set.stallsFiles = true
+	waiting := set.replicas[1]
+	waiting.indexer.units.BuildCount.Add(1000)
+	fitsAlone := func(after diskspace.Usage) bool { return after.AvailableBytes > 0 }
+	waiting.indexer.space = diskspace.NewReservationTracker(fixedSpaceFilesystem{vfs.Default}, waiting.indexer.Directory)
+	waiting.index.SetSettings(newUnreadySettings())
+	_, unitCount := countBuiltUnits(set.replicas[0])
+	waiting.waitUntil("all units wait", func() bool { return waiting.indexer.units.ActiveUnitCount.Load() == int64(unitCount) })
+	waiting.waitUntil("no space is claimed", func() bool { return waiting.indexer.space.ClaimSpace(fixedSpaceBytes-1, fitsAlone) == nil })
+}
+
+const fixedSpaceBytes = 1 << 40
+
+type fixedSpaceFilesystem struct{ vfs.FS }
+
+func (fixedSpaceFilesystem) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: fixedSpaceBytes, TotalBytes: fixedSpaceBytes}, nil
 }

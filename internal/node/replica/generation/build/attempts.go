@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,10 @@ type unitAttempts struct {
 	// copyCount is the number of running copies.
 	copyCount atomic.Int32
 	pollCount int
+
+	// releaseSpace ends the unit's claim of disk space. It is nil while the unit only waits for another replica. spaceMutex guards it.
+	spaceMutex   sync.Mutex
+	releaseSpace func()
 }
 
 type attemptResult struct {
@@ -68,23 +73,52 @@ func (s *Scan) startUnit(started *unit) error {
 	}
 	s.Capacity.ActiveUnitCount.Add(1)
 	a := &unitAttempts{Scan: s, unit: started, results: make(chan attemptResult), sources: map[NodeID]bool{}}
+	if spaceErr == nil {
+		a.releaseSpace = releaseSpace
+	}
 	a.self, _, _ = s.Peers.GetNodes()
 	var source NodeID
 	if spaceErr == nil && (!started.mayBeIndexed || !started.isMostlyIndexed()) {
 		source = a.chooseSource()
 	}
+	if source != a.self {
+		// Two thirds of the units wait for their builders. Their claims would fill a small disk, and leave this node's workers without units.
+		a.endSpaceClaim()
+	}
 	s.Target.StartGoroutine(func() {
 		if err := cmp.Or(a.indexUnit(source), spaceErr); err != nil && s.Context.Err() == nil {
 			s.Logger.Warn("a unit of the scan failed and is left to a later pass", "error", err)
 		}
-		if spaceErr == nil {
-			releaseSpace()
-		}
+		a.endSpaceClaim()
 		s.Capacity.ActiveUnitCount.Add(-1)
 		s.Capacity.slots.Release(1)
 		close(started.finished)
 	})
 	return nil
+}
+
+// claimSpace precedes each write of the unit's file. It waits for space if the Target requires that.
+func (a *unitAttempts) claimSpace() error {
+	a.spaceMutex.Lock()
+	defer a.spaceMutex.Unlock()
+	for a.releaseSpace == nil {
+		release, mustWait, err := a.Target.ClaimSpace(unitSpaceFactor * a.unit.bytes)
+		if err == nil {
+			a.releaseSpace = release
+		} else if !mustWait || !ctxtime.TrySleep(a.context, spacePollInterval) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *unitAttempts) endSpaceClaim() {
+	a.spaceMutex.Lock()
+	defer a.spaceMutex.Unlock()
+	if a.releaseSpace != nil {
+		a.releaseSpace()
+		a.releaseSpace = nil
+	}
 }
 
 // indexUnit takes the result of chooseSource, and obtains no file if that is 0.
@@ -122,7 +156,7 @@ func (a *unitAttempts) obtainFile(source NodeID) (File, error) {
 		case <-poll.C:
 			if !a.sources[a.self] && a.isBuiltByPeer.Load() && units.hasFreeWorker() && !a.Target.IsBlocked() && units.isBuildFaster(a.unit) {
 				a.requestFile(a.self)
-			} else if duration := time.Since(start); duration > units.getOverdueDuration(a.unit.bytes) {
+			} else if duration := time.Since(start); duration > units.getOverdueDuration(a.unit.bytes) || a.sources[a.self] && duration > getStallDuration(a.unit.bytes) {
 				a.addAttempt(duration)
 			}
 		case result := <-a.results:
@@ -245,6 +279,9 @@ func (a *unitAttempts) startAttempt(run func() (File, error)) {
 
 // buildUnit looks up the unit's current texts, and only then waits for a worker.
 func (a *unitAttempts) buildUnit(priority builder.Priority) (File, error) {
+	if err := a.claimSpace(); err != nil {
+		return nil, err
+	}
 	texts, orgs := a.unit.listTexts()
 	return a.Target.BuildFile(a.context, priority, texts, orgs, func(duration time.Duration) {
 		if priority == builder.IdlePriority {

@@ -73,9 +73,9 @@ func (c *Capacity) reserveBuild() bool {
 	return false
 }
 
-func (c *Capacity) hasFreeWorker() bool {
-	return c.BuildCount.Load() < int64(c.getWorkerCount())
-}
+// hasFreeWorker reports whether a unit may be indexed a second time. A node has a worker for each core, but serving takes most
+// of the cores, so a further worker slows the others down unless half of them are idle.
+func (c *Capacity) hasFreeWorker() bool { return 2*c.BuildCount.Load() < int64(c.getWorkerCount()) }
 
 func (c *Capacity) endBuild() {
 	c.BuildCount.Add(-1)
@@ -118,7 +118,12 @@ func (c *Capacity) getOverdueDuration(unitBytes int64) time.Duration {
 		return getStallDuration(unitBytes)
 	}
 	seconds := overdueFactor * c.buildSeconds * float64(unitBytes) / c.builtBytes
-	return min(overdueDelay+time.Duration(seconds*float64(time.Second)), getStallDuration(unitBytes))
+	duration := overdueDelay + time.Duration(seconds*float64(time.Second))
+	if c.BuildCount.Load() > 0 {
+		// On saturated nodes every unit exceeds the stall duration.
+		return duration
+	}
+	return min(duration, getStallDuration(unitBytes))
 }
 
 func getStallDuration(unitBytes int64) time.Duration {

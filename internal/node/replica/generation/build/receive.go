@@ -103,6 +103,9 @@ func (a *unitAttempts) readResponse(source NodeID, input io.Reader) (file File, 
 			}
 			return nil, NodeID(binary.LittleEndian.Uint64(encoded)), nil
 		case fileSignal:
+			if err := a.claimSpace(); err != nil {
+				return nil, 0, err
+			}
 			a.unit.receivingCount.Add(1)
 			start := time.Now()
 			if file, err = a.Target.ReceiveFile(input); err != nil {
