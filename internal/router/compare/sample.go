@@ -42,9 +42,12 @@ func NewSample() *Sample { return &Sample{limiter: rate.NewLimiter(samplesPerSec
 
 // OfferQuery may replace the oldest query with that of body, a valid search that was answered as request.
 func (s *Sample) OfferQuery(request *pb.SearchRequest, body []byte, now time.Time) {
+	if len(body) > maxSampledBytes || !s.limiter.AllowN(now, 1) {
+		return
+	}
 	var query api.ComparedQuery
 	// A body can have escapes of lone surrogates, which become U+FFFD.
-	if len(body) > maxSampledBytes || !s.limiter.AllowN(now, 1) || json.Unmarshal(body, &query, jsontext.AllowInvalidUTF8(true)) != nil {
+	if json.Unmarshal(body, &query, jsontext.AllowInvalidUTF8(true)) != nil {
 		return
 	}
 	// The user may be that of the token, and a blank query with a filter has become the query for all documents.
