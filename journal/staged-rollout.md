@@ -34,10 +34,19 @@ generation that answers them. The home partition evaluates them before the rollo
 | A list of exclusions in the rollout | It ends with the rollout, so the full cutover would move the customer after all, and it cannot undo a full cutover. |
 | A rollout back to the previous generation | The route has one rollout, so one customer would block every stage of the next generation. |
 
-The recovery of a lost cluster map reads the route from the partitions, but does not replay a pin that none of them had logged.
+I first missed that a router which a recovery could not reach repeats its last rollback later. It now repeats its pins too.
 
 Each staged job of the fault tests pins its largest organization before the last percentage. Simulated seeds 1 to 14 passed, of which 3, 4, 7, 9, 10 and 13 have stages.
 A build that ignored pins when it chose a generation failed both seeds that it ran, 4 and 13, with 37 and 5 violations of `no_earlier_route`.
+
+## Watching a stage
+
+Routers count first pages by the generation that answered. The console cannot query Prometheus, so each router also keeps a summary. That restarts with each
+route, since a generation's totals from before a stage would hide the stage. Counting a search takes 166 ns, or 239 ns with 8 threads. Percentiles come from the last 1,000 latencies, which needs no buckets, but cannot be merged:
+the client shows the highest among the routers. The sample decodes a body only once its rate limit has admitted it, and a comparison encodes it again for the search's own decoder.
+
+One run each on a shared machine, with three nodes, 160,000 synthetic documents and the command line: a rollback of one organization took 29 ms, and of 999 with names of 256 bytes 0.24 s.
+The summary took 32 ms, and a comparison of 5,000 queries with `group_by`, a facet and 25 hits 7.1 s.
 
 ## Checking
 

@@ -82,7 +82,7 @@ func copyRevocations(next, source *pb.ClusterMap) {
 	}
 }
 
-// copyRollback repeats a rollback that a recovery has undone because only lost had it, unless the operator has requested a route since.
+// copyRollback repeats the rollback and the pins that a recovery has undone because only lost had them, unless the operator has requested a route since.
 func copyRollback(next, lost *pb.ClusterMap) {
 	records := next.Commands.GetRecords()
 	if lost.RouteChange.GetRevision() <= next.RouteChange.Revision || !clustermap.IsRecoveredFrom(next, lost) ||
@@ -95,6 +95,15 @@ func copyRollback(next, lost *pb.ClusterMap) {
 		isRejected := lost.RouteChange.IsRollback && from.Id == getLastLeftID(lostRoute) || isTargetRejected(lost) && from.Id == lostRoute.PreviousGenerationId
 		if planned, err := planRollback(next.Configuration, from); isRejected && err == nil && planned.ActiveGenerationId == lostRoute.ActiveGenerationId {
 			switchRoute(next, planned, &pb.RouteChange{IsRollback: true})
+		}
+	}
+	for _, from := range next.Configuration.Generations {
+		for _, pin := range lostRoute.Pins {
+			if targetID, err := findRollbackTarget(next.Configuration.Route, from); err != nil || targetID != pin.GenerationId {
+				continue
+			} else if planned, err := planPartialRollback(next.Configuration, from, pin.Orgs); planned != nil && err == nil {
+				switchRoute(next, planned, &pb.RouteChange{})
+			}
 		}
 	}
 }

@@ -108,3 +108,25 @@ func TestEverySwitchHasItsEffectAndMovesNoOtherPinnedOrganization(t *testing.T) 
 	})
 	require.Len(t, effectCounts, 5)
 }
+
+func TestMapThatRecoveryLackedStillPins(t *testing.T) {
+	for scenario, expected := range map[string]string{"stage": "g1 g2 g1", "cutover": "g1 g2 g2", "confirmed": "g2 g2 g2"} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.createReadyGeneration("g2")
+			if f.expectCode("")(f.addStage("g2", nil, 0, "a", "b")); scenario != "stage" {
+				f.expectCode("")(f.cutOver("g2", nil))
+			}
+			lost := f.log.state.getMap().CloneVT()
+			require.NoError(t, applyRollback(lost, &pb.CommandRecord{}, &pb.RollbackRequest{From: "g2", Orgs: []string{"a"}}, false))
+			lost.Version += 100
+			f.expectCode("")(f.RemoveNodes(t.Context(), &pb.RemoveNodesRequest{RecoveryNumber: 1e12}))
+			if scenario == "confirmed" {
+				f.expectCode("")(f.addStage("g2", nil, 0, "a"))
+			}
+			for range 2 {
+				_, err := f.SupersedeMap(t.Context(), lost)
+				f.expectAnswers(expected)(nil, err)
+			}
+		})
+	}
+}
