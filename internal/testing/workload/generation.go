@@ -276,13 +276,11 @@ func (w *Workload) cutOverStage(ctx context.Context, name string, stage *history
 		})
 }
 
-// RollBack retries a rollback until every partition has committed it.
-func (w *Workload) RollBack(ctx context.Context, from string) error {
-	return w.rollBackStage(ctx, from, nil)
-}
-
-// rollBackStage is RollBack for the organizations that stage names, or for all if it is nil.
-func (w *Workload) rollBackStage(ctx context.Context, from string, stage *history.Stage) error {
-	call := history.Admin{Op: history.AdminRollback, Generation: from, Stage: stage, FirstStart: w.recorder.GetTime()}
+// RollBack retries a rollback of orgs, or of all organizations if there is none, until every partition has committed it.
+func (w *Workload) RollBack(ctx context.Context, from string, orgs ...string) error {
+	call := history.Admin{Op: history.AdminRollback, Generation: from, FirstStart: w.recorder.GetTime()}
+	if len(orgs) > 0 {
+		call.Stage = &history.Stage{Orgs: orgs}
+	}
 	return w.retryUntilDone(ctx, "roll back from "+from, isSwitchIncomplete, func() error { return w.attemptSwitch(ctx, call) })
 }

@@ -137,7 +137,7 @@ func (w *Workload) RunMainJob(ctx context.Context, job Job) (JobTimings, error) 
 func (w *Workload) rollOut(ctx context.Context, name string, stages []history.Stage, stageDuration time.Duration) error {
 	for index, stage := range stages {
 		if index >= 2 && index == len(stages)-1 && len(stages[0].Orgs) > 0 {
-			if err := w.rollBackStage(ctx, name, &history.Stage{Orgs: stages[0].Orgs}); err != nil && !client.HasCode(err, client.CodeUpgradeBlocked) {
+			if err := w.RollBack(ctx, name, stages[0].Orgs...); err != nil && !client.HasCode(err, client.CodeUpgradeBlocked) {
 				return err
 			}
 		}
