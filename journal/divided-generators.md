@@ -42,7 +42,7 @@ There is one queue for each owner's organizations. With a single shuffled queue,
 
 Since the owners learn exact ranges, a load can also end early and the run go on. One try at full size is too expensive to lose to a slow load.
 
-At full size (ad09bc03, 13 generators), the load took 178 s and not 253. Nodes had become cheaper too, so the gain is not this change's alone.
+At full size (ad09bc03, 13 generators), the load took 178 s and not 253, and its revocations had a p99 of 239 ms and not 9,470. Nodes had become cheaper too, so the gains are not this change's alone.
 
 ## Dividing was not enough
 
@@ -63,7 +63,7 @@ The 46,600 failed requests all fell into windows with long delays, so they were 
 
 | Option | Verdict |
 | --- | --- |
-| Choose the best machines at the start | No: which ones are slow changes within 10 to 60 s, and most that were slow later had lost nothing during the load. |
+| Choose the best machines at the start | No: which ones are slow changes within 10 to 60 s, and most that were slow later had lost little during the load. |
 | Make the generator cheaper | Too little: stalls came at any load. Of its CPU time, 23% generates documents, mostly to draw query words, 22% is system calls and 8% decodes JSON. |
 | Leave a late generator's queries out of the figures | No: that drops load, and windows. |
 | Move organizations between generators | No: an organization's writes must stay on one clock. |
