@@ -75,6 +75,9 @@ organizations. The answers reach their owner through the leader, so their interv
 With one of three generators on one machine stopped for two thirds of the time, in stalls of 20 to 200 ms, that one sent no query in the two windows that the stalls filled. The total stayed at 460 a second, with a p99 of 51 and 19 ms, and no violation.
 `TestAdoptedQueriesAreCheckedAgainstTheWritesOfTheirOwner` finds a planted leak through the adopted queries.
 
+A query now generates its document only up to the window from which it draws words. That takes 44 to 50 µs and not 65 to 76 (`BenchmarkQueryText`), or about 6% of a generator's CPU time less.
+Under 0.5% of a seed's queries differ, since the window moves by a few bytes where a body was cut before a character.
+
 ## What remains
 
 - A late generator still sends its writes and probes, so the p99 of edits and revocations includes its stalls. So do the queries in flight when a stall begins.

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // queryWindowBytes bounds the text that one query is drawn from, and so the size of a query.
@@ -33,22 +34,36 @@ func NewQueryText(source Source, random *rand.Rand, org Org) string {
 // drawWords returns at least one word: consecutive words of a random document of org, without
 // the characters that are query syntax.
 func drawWords(source Source, random *rand.Rand, org Org) []string {
-	document := source.GetDocument(org.FirstDocument+random.IntN(org.DocumentCount), 0)
-	text := document.Body
-	if len(text) > queryWindowBytes {
-		text = text[random.IntN(len(text)-queryWindowBytes):][:queryWindowBytes]
-	} else {
-		text = document.Title + " " + text
-	}
+	index := org.FirstDocument + random.IntN(org.DocumentCount)
+	text, isWindow := drawText(source, random, index)
 	words := strings.Fields(strings.ToValidUTF8(strings.ReplaceAll(text, `"`, " "), ""))
-	if len(words) > 2 && len(document.Body) > queryWindowBytes {
+	if len(words) > 2 && isWindow {
 		words = words[1 : len(words)-1] // The window may have cut these two.
 	}
 	for i, word := range words {
 		words[i] = strings.Trim(word, "-*>,.?:")
 	}
 	if words = slices.DeleteFunc(words, func(word string) bool { return word == "" }); len(words) == 0 {
-		return []string{document.ID}
+		return []string{source.GetID(index)}
 	}
 	return words
+}
+
+// drawText returns a window of a long body, and otherwise the title and the body.
+func drawText(source Source, random *rand.Rand, index int) (text string, isWindow bool) {
+	if synthetic, isSynthetic := source.(*syntheticSource); isSynthetic {
+		// Generating text is a fifth of a load generator's work, and that after the window is not needed.
+		writer, bodyBytes := synthetic.startDocument(index, 0)
+		defer writer.release()
+		if bodyBytes > queryWindowBytes+utf8.UTFMax {
+			start := random.IntN(bodyBytes - queryWindowBytes)
+			_, prefix := writer.finishDocument(start+queryWindowBytes+utf8.UTFMax, synthetic.config.Style)
+			return prefix[start:][:queryWindowBytes], true
+		}
+	}
+	document := source.GetDocument(index, 0)
+	if len(document.Body) <= queryWindowBytes {
+		return document.Title + " " + document.Body, false
+	}
+	return document.Body[random.IntN(len(document.Body)-queryWindowBytes):][:queryWindowBytes], true
 }
