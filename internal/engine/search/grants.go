@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/grant"
+	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
 const (
@@ -123,6 +124,15 @@ func (b *maskBuilder) estimateMaskCost(view *View) int {
 	return documentsPerMask + setCount + documentsPerColdSet*max(setCount-maxCachedSets, 0) + len(b.grants.Ordinals)/len(view.segments)
 }
 
+// prefetchRuns starts loading what the mask of source needs, so that the cache misses of all sets overlap.
+func (b *maskBuilder) prefetchRuns(source *snapshot) {
+	for _, bySlot := range b.translated[:min(len(b.translated), maxCachedSets)] {
+		if int(source.slot) < len(bySlot) {
+			segment.Prefetch(bySlot[source.slot].runs)
+		}
+	}
+}
+
 // buildMask returns the mask of a segment, or nil if there is none or it costs more than rejecting documentCount documents.
 func (b *maskBuilder) buildMask(view *View, sourceIndex uint32, documentCount int) documentSet {
 	source := &view.segments[sourceIndex]
@@ -135,7 +145,11 @@ func (b *maskBuilder) buildMask(view *View, sourceIndex uint32, documentCount in
 	mask := documentSet(b.words[start:])
 	if len(b.translated) < len(b.grants.Sets) {
 		b.translated = view.grants.appendSets(b.translated, b.grants)
+		for _, bySlot := range b.translated[:min(len(b.translated), maxCachedSets)] {
+			segment.Prefetch(bySlot)
+		}
 	}
+	b.prefetchRuns(source)
 	for i := range b.grants.Sets {
 		set, bySlot := &b.grants.Sets[i], b.translated[i]
 		if int(source.slot) >= len(bySlot) || bySlot[source.slot].id != source.id || int(bySlot[source.slot].recentCount) < len(set.Recent) {

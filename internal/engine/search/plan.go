@@ -2,6 +2,7 @@ package search
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/queryplan"
@@ -110,10 +111,10 @@ type segmentPlan struct {
 
 func (p *segmentPlan) isConjunctive() bool { return len(p.lists) > 0 && p.lists[0].isRequired }
 
-// prefetchLists starts loading what the next step in the segment probably reads first.
-func (p *segmentPlan) prefetchLists(minScore float64) {
+// prefetchLists starts loading what the next step in the segment probably reads first, and reports whether it reads any list.
+func (p *segmentPlan) prefetchLists(minScore float64) bool {
 	if p.isFinished || len(p.lists) > maxSteppedTermCount || sumBounds(p.lists) < minScore {
-		return
+		return false
 	}
 	for _, list := range p.lists {
 		if !list.readChampions {
@@ -125,6 +126,7 @@ func (p *segmentPlan) prefetchLists(minScore float64) {
 			segment.Prefetch(list.Levels)
 		}
 	}
+	return true
 }
 
 func sumBounds(lists []*termList) (sum float64) {
@@ -270,7 +272,9 @@ func (s *planner) planLists(plan *segmentPlan) bool {
 func (s *planner) visitSegments(visit func() error) error {
 	for i := range s.plans {
 		if s.segmentPlan = &s.plans[i]; i+2 < len(s.plans) {
-			s.plans[i+2].prefetchLists(s.getMinTermScore())
+			if next := &s.plans[i+2]; next.prefetchLists(s.getMinTermScore()) && next.mask == nil {
+				s.masks.prefetchRuns(next.source)
+			}
 		}
 		startWork := s.lookup.GetTotalWork()
 		if err := visit(); err != nil {
@@ -283,7 +287,23 @@ func (s *planner) visitSegments(visit func() error) error {
 
 // sortPlans puts the segments first that are likely to raise the threshold.
 func (s *planner) sortPlans() {
-	slices.SortFunc(s.plans, func(left, right segmentPlan) int { return cmp.Compare(right.maxScore, left.maxScore) })
+	// A plan is large, so keys are sorted, and each plan moves once. The low half of a key is the index of its plan.
+	var buffer [64]uint64
+	keys := buffer[:0]
+	for i := range s.plans {
+		keys = append(keys, uint64(^math.Float32bits(float32(s.plans[i].maxScore)))<<32|uint64(i))
+	}
+	slices.Sort(keys)
+	for first := range keys {
+		if int(uint32(keys[first])) == first {
+			continue
+		}
+		displaced, target := s.plans[first], first
+		for source := int(uint32(keys[target])); source != first; source = int(uint32(keys[target])) {
+			s.plans[target], keys[target], target = s.plans[source], uint64(target), source
+		}
+		s.plans[target], keys[target] = displaced, uint64(target)
+	}
 }
 
 // rankDocuments offers every competitive match to the collector.
