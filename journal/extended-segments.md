@@ -1,5 +1,7 @@
 # Audience order, chunk lists and the phrase filter
 
+Chunk lists are [now derived by searches](large-organizations.md), and the phrase filter is deleted. The order by audience remains.
+
 ## Problem
 
 A query of a large organization cost about 400 µs for each GB, which at 6 TB is more cores than the cluster has. Most users can read a third of the documents or less, but every list was read whole.
