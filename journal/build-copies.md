@@ -21,6 +21,14 @@ Three saturated nodes of one copyset each indexed half of its text, so none of t
 | A unit was overdue after 8.5 s at the latest, but eight workers on 1.3 free cores need 11 s for each. | That limit applies only on a node that builds nothing. |
 | Seven busy workers of eight counted as a free one. | A second build needs half of them idle. |
 
+Three nodes with `GOMAXPROCS=8` on two shared cores reproduce the saturation, but not the small disks. Two clusters of each version, alternating, each built 870 MB three times under traffic. The changes were not timed apart.
+
+| | Before | After |
+| --- | --- | --- |
+| Times that each text was indexed | 1.47; 1.59; 1.66; 1.63; 1.66; 1.58 | 1.14; 1.11; 1.11; 1.07; 1.11; 1.15 |
+| Seconds until `ready` | 13.6; 15.7; 11.8; 14.7; 9.9; 12.4 | 11.9; 8.3; 9.6; 10.0; 9.5; 7.3 |
+| The same with one node throttled, two runs | 15.6; 13.6 | 13.6; 16.3 |
+
 ## Readers
 
 | Option | Bytes that the busiest replica sends, with 3 voters and 12 readers, in indexes of the partition |

@@ -36,7 +36,8 @@ With partitions of up to 4 GB, on six virtual machines with stolen cores, both g
 | The audit looked up each indexed document in the catalog, in the segments' order. | Those cache misses were 45% of its profile. | It compares sums, and looks documents up only if they differ. For 600,000 documents on 2 shared cores, two gates took 1.2 and 0.8 s in place of 1.4 and 1.3 (one run each). |
 | On a disk with less space than three times its text, the creation waited until every node had indexed 32 MiB in a cold worker. | The code, and the workers' CPU time | A node stops after 4 MiB if the index fits one and a half times. |
 
-One partition's audit still runs on one core, so the largest partition sets the gate's time.
+On 100 machines with these changes, the two gates took 2.8 and 3.3 s. The last audits were those of partitions with 750,000 documents: each took up to 1.5 s on one core, and often started after all smaller ones.
+Some missed the grace period, and repeated their audit in 0.9 to 1.5 s. Starting the largest first, and computing the catalog's digests beside the comparison, should halve the gate; neither is built.
 
 ## Tests
 

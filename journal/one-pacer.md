@@ -39,6 +39,10 @@ at 20 to 70 MB/s, and by the bytes sent each text was indexed about 1.6 times. T
 
 So the gain now falls with the noise of the control intervals, and the baseline follows quiet periods more slowly. Adding the noise to the tolerated delay instead filled the simulated link, for a wait of 26 ms in the third row.
 
+On 100 machines at half of the load, the median node's copy budget was then about 140 MB/s, and the last machine took 1.96 times as long as the median one.
+The build raised the p99 of a plain round trip from 47 to 155 ms. **The pacer follows the mean wait, and did not prevent that.** Whether the workers or the copies cause it was not measured.
+One node with 3 to 4 stolen cores still had a disk budget under 40 MB/s for 12 s, while its machine wrote up to 280.
+
 ### On one machine
 
 The first version, together with [the changes of copies](build-copies.md), alternated with its parent on 32 idle cores. Each of three rounds ran `bench rebuild --profile standard --documents 750000 --warm-up 5s --serve 2s`,
