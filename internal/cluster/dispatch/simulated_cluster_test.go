@@ -30,7 +30,7 @@ const (
 	// Of a simulated node's cores, searchCoreCount are left for the searches in its slots.
 	simulatedCoreCount, searchCoreCount, simulatedSlotCount = 8, 4, 10
 	simulatedLinkDelay                                      = 500 * time.Microsecond
-	simulatedMaxSlotWait                                    = 250 * time.Millisecond
+	simulatedMaxSlotWait                                    = 500 * time.Millisecond
 )
 
 // stallSchedule has the remaining stall of a machine for each millisecond, and repeats.

@@ -16,17 +16,17 @@ const (
 	timeSlice = 2 * time.Millisecond
 	// A search that has used longSearchTime is long, and so are the others of its organization meanwhile.
 	longSearchTime = 20 * time.Millisecond
-	// maxSlotWait bounds the wait for the first time slice.
-	maxSlotWait = 250 * time.Millisecond
-	// An organization's started searches, which hold their buffers while they wait, and all its searches are bounded.
-	maxStartedPerCore = 8
+	// maxSlotWait bounds the wait for the first time slice. Only a long search waits for its organization's queue again.
+	maxSlotWait = 500 * time.Millisecond
+	// maxTicketsPerCore bounds an organization's searches.
 	maxTicketsPerCore = 128
 )
 
 var errNoSlot = apierror.New(apierror.Overloaded, "the node has no capacity for further queries")
 
 // scheduler shares the cores among organizations by the time that their searches use. A free slot goes to the organization that
-// has used the least, and within it to the search that has waited longest. Searches give their slots back after each time slice.
+// has used the least, and within it to the first search of its queue. Searches give their slots back after each time slice, but go
+// to the end of that queue only after each longSearchTime. Otherwise one of ten slices would wait for the queue ten times.
 //
 // Searches do not block, and Go polls the network only if a thread is idle, or after 10 ms. So a slice is surplus if its
 // organization, or all long searches, have three quarters of the threads in slices that are not. It starts only after a poll.
@@ -50,9 +50,9 @@ type scheduler struct {
 }
 
 type orgShare struct {
-	name                                    string
-	usedTime                                time.Duration
-	ticketCount, startedCount, runningCount int
+	name                      string
+	usedTime                  time.Duration
+	ticketCount, runningCount int
 	// longTicketCount counts the tickets that have used longSearchTime.
 	longTicketCount int
 	// surplusCount is the surplus part of runningCount.
@@ -92,7 +92,7 @@ func (s *scheduler) acquireSlot(ctx context.Context, org string) (*ticket, error
 	s.mutex.Lock()
 	t := s.newTicketLocked(org)
 	mayWait := t.org.ticketCount <= maxTicketsPerCore*s.coreCount
-	isRunning := mayWait && s.requestSlotLocked(t)
+	isRunning := mayWait && s.requestSlotLocked(t, len(t.org.waiters))
 	s.mutex.Unlock()
 	if mayWait && !isRunning {
 		select {
@@ -114,7 +114,7 @@ func (s *scheduler) acquireSlot(ctx context.Context, org string) (*ticket, error
 func (s *scheduler) tryAcquireSlot(org string) *ticket {
 	s.mutex.Lock()
 	t := s.newTicketLocked(org)
-	isRunning := len(s.waiting) == 0 && s.requestSlotLocked(t)
+	isRunning := len(s.waiting) == 0 && s.requestSlotLocked(t, len(t.org.waiters))
 	s.mutex.Unlock()
 	if !isRunning || t.isSurplusSlice {
 		t.release()
@@ -134,9 +134,9 @@ func (s *scheduler) newTicketLocked(name string) *ticket {
 	return &ticket{scheduler: s, org: org, creationTime: time.Now()}
 }
 
-// requestSlotLocked queues t. If it returns false, t.granted receives later.
-func (s *scheduler) requestSlotLocked(t *ticket) (isRunning bool) {
-	if t.org.waiters = append(t.org.waiters, t); len(t.org.waiters) == 1 {
+// requestSlotLocked queues t at index. If it returns false, t.granted receives later.
+func (s *scheduler) requestSlotLocked(t *ticket, index int) (isRunning bool) {
+	if t.org.waiters = slices.Insert(t.org.waiters, index, t); len(t.org.waiters) == 1 {
 		s.waiting = append(s.waiting, t.org)
 	}
 	t.granted = nil
@@ -155,8 +155,8 @@ func (s *scheduler) grantSlotsLocked() {
 	// Neither one organization nor all long searches get the last slot.
 	slotCount, shareCount := threadCount+max(1, threadCount/4), max(1, threadCount*3/4)
 	canRun := func(t *ticket) bool {
-		mayStart := t.org.startedCount < maxStartedPerCore*s.coreCount && t.org.longTicketCount < slotCount
-		return (t.isStarted || mayStart) && (t.org.longTicketCount == 0 || s.longCount < slotCount-1)
+		// Started searches hold their buffers while they wait. Those that are not long precede all others, and so are few too.
+		return (t.isStarted || t.org.longTicketCount < slotCount) && (t.org.longTicketCount == 0 || s.longCount < slotCount-1)
 	}
 	for s.runningCount < slotCount {
 		var next *ticket
@@ -188,10 +188,7 @@ func (s *scheduler) removeWaiterLocked(t *ticket) {
 
 func (s *scheduler) startSliceLocked(t *ticket) {
 	s.removeWaiterLocked(t)
-	if !t.isStarted {
-		t.isStarted = true
-		t.org.startedCount++
-	}
+	t.isStarted = true
 	// An organization that a limit has held back may be ahead of the others by one slice at most.
 	t.org.usedTime = max(t.org.usedTime, s.virtualTime-timeSlice)
 	s.virtualTime = max(s.virtualTime, t.org.usedTime)
@@ -249,8 +246,11 @@ func (t *ticket) isSliceOver() bool { return time.Since(t.sliceStart) >= timeSli
 func (t *ticket) yieldSlot(ctx context.Context) error {
 	s := t.scheduler
 	s.mutex.Lock()
-	s.endSliceLocked(t)
-	isRunning := s.requestSlotLocked(t)
+	turnCount, index := t.usedTime/longSearchTime, 0
+	if s.endSliceLocked(t); t.usedTime/longSearchTime > turnCount {
+		index = len(t.org.waiters)
+	}
+	isRunning := s.requestSlotLocked(t, index)
 	s.mutex.Unlock()
 	if !isRunning {
 		select {
@@ -275,9 +275,6 @@ func (t *ticket) release() {
 	}
 	if t.isLong() {
 		t.org.longTicketCount--
-	}
-	if t.isStarted {
-		t.org.startedCount--
 	}
 	s.meter.CountSearches(-1)
 	if t.org.ticketCount--; t.org.ticketCount == 0 {

@@ -3,11 +3,14 @@ package query
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -20,6 +23,10 @@ func newTestScheduler() *scheduler {
 	s := newScheduler(testCoreCount, func() bool { return false })
 	s.waitForPoll = func() {}
 	return s
+}
+
+func countStartedTickets(org *orgShare) int {
+	return org.runningCount + len(slices.DeleteFunc(slices.Clone(org.waiters), func(t *ticket) bool { return !t.isStarted }))
 }
 
 // runSearch holds a slot for duration, in time slices.
@@ -77,21 +84,24 @@ func TestFloodsShareCoresEquallyAndDelayNoShortSearch(t *testing.T) {
 func TestExcessSearchesOfOneOrgAreRefused(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		s := newTestScheduler()
+		const searchDuration = 100 * time.Millisecond
 		var answeredCount atomic.Int64
 		var clients sync.WaitGroup
 		start := time.Now()
 		for range 2 * maxTicketsPerCore * testCoreCount {
 			clients.Go(func() {
-				if _, err := runSearch(t.Context(), s, "org", 100*time.Millisecond); err == nil {
+				if _, err := runSearch(t.Context(), s, "org", searchDuration); err == nil {
 					answeredCount.Add(1)
 				} else if !apierror.HasCode(err, apierror.Overloaded) || time.Since(start) > maxSlotWait {
 					t.Errorf("error = %v after %s, expected overloaded within %s", err, time.Since(start), maxSlotWait)
 				}
 			})
 		}
-		if clients.Wait(); answeredCount.Load() != maxStartedPerCore*testCoreCount {
-			t.Errorf("answeredCount=%d, expected %d", answeredCount.Load(), maxStartedPerCore*testCoreCount)
-		}
+		clients.Wait()
+		// The cores are busy until maxSlotWait, and at most two searches for each are unfinished then.
+		finishedCount := int64(testCoreCount * maxSlotWait / searchDuration)
+		require.GreaterOrEqual(t, answeredCount.Load(), finishedCount)
+		require.LessOrEqual(t, answeredCount.Load(), finishedCount+2*testCoreCount)
 	})
 }
 
@@ -111,13 +121,13 @@ func TestFourFloodsOfLongSearchesLeaveAThreadAndHoldFewBuffers(t *testing.T) {
 			clients.Go(func() { _, _ = runSearch(ctx, s, fmt.Sprint(number%4), time.Minute) })
 			time.Sleep(10*time.Millisecond + time.Microsecond)
 			if s.mutex.Lock(); number > 8 {
-				maxRunningCount, maxStartedCount = max(maxRunningCount, s.runningCount-int(pollingCount.Load())), max(maxStartedCount, s.orgs["0"].startedCount)
+				maxRunningCount, maxStartedCount = max(maxRunningCount, s.runningCount-int(pollingCount.Load())), max(maxStartedCount, countStartedTickets(s.orgs["0"]))
 			}
 			s.mutex.Unlock()
 			time.Sleep(50 * time.Millisecond)
 		}
 		cancel()
-		if clients.Wait(); maxRunningCount >= testCoreCount || maxStartedCount >= maxStartedPerCore*testCoreCount {
+		if clients.Wait(); maxRunningCount >= testCoreCount || maxStartedCount >= 3*testCoreCount {
 			t.Errorf("maxRunningCount=%d and maxStartedCount=%d with %d cores", maxRunningCount, maxStartedCount, testCoreCount)
 		}
 	})
@@ -172,5 +182,52 @@ func TestOrgKeepsItsShareWhileNoThreadIsIdle(t *testing.T) {
 		}
 		clients.Wait()
 		require.GreaterOrEqual(t, time.Duration(usedTime.Load()), testCoreCount*time.Second*3/4)
+	})
+}
+
+// Most searches take 1 ms, and one in 25 takes 15 ms. They need 95% of the organization's slots.
+func TestSearchOfSeveralSlicesWaitsForItsOrgsQueueOnce(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		const searchCount, meanDuration = 20_000, 1560 * time.Microsecond
+		s, random, latencies := newTestScheduler(), rand.New(rand.NewPCG(1, 1)), make([]time.Duration, searchCount)
+		var clients sync.WaitGroup
+		for index := range latencies {
+			// A stalled sender releases a burst.
+			if index%2000 >= 300 {
+				time.Sleep(time.Duration(random.ExpFloat64() * float64(meanDuration) / testCoreCount / 0.95 * 2000 / 1700))
+			}
+			clients.Go(func() {
+				start, duration := time.Now(), time.Millisecond
+				if index%25 == 0 {
+					duration *= 15
+				}
+				_, err := runSearch(t.Context(), s, "hot", duration)
+				assert.NoError(t, err)
+				latencies[index] = time.Since(start)
+			})
+		}
+		clients.Wait()
+		slices.Sort(latencies)
+		require.Less(t, latencies[searchCount*99/100], 180*time.Millisecond)
+	})
+}
+
+func TestLongSearchesDelayAShortOneOfTheirOrgByOneTurn(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		s := newTestScheduler()
+		ctx, cancel := context.WithCancel(t.Context())
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		defer cancel()
+		for range testCoreCount {
+			clients.Go(func() { _, _ = runSearch(ctx, s, "org", time.Minute) })
+		}
+		for range 20 {
+			time.Sleep(33 * time.Millisecond)
+			start := time.Now()
+			_, err := runSearch(t.Context(), s, "org", 5*time.Millisecond)
+			require.NoError(t, err)
+			require.LessOrEqual(t, time.Since(start), longSearchTime+5*time.Millisecond)
+		}
 	})
 }
