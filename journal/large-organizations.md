@@ -13,7 +13,7 @@ No format changed, and extended segments of earlier releases stay readable.
 | Design | Index over text | Indexing CPU time | Reads a query* | For | Against |
 | --- | --- | --- | --- | --- | --- |
 | Plain segments | 0.37 | 1 | 57 | | Paragraphs: 21 ms on 2 GB, and 327 under `english` |
-| [Extended segments](extended-segments.md) | 0.73 | Their encoding takes 3.1 times as long | 165 | Paragraphs; a quarter off phrases on 8 GB | No other short query gains. Each replica rewrites its index, after the cutover. |
+| [Extended segments](extended-segments.md) | 0.73 | Their encoding takes 3.1 times as long | 165 | Paragraphs; a quarter off phrases on 8 GB | No other short query of the live mix gains. Each replica rewrites its index, after the cutover. |
 | Ranked index, a prototype | 0.73; 0.45 without phrase lists | 1.49; 1.16 without them | 77† | Short queries are 3 times faster on 8 GB, without boosts | No gain under the presets' boosts. Paragraphs are approximate. Hourly merges of a whole partition. |
 | **Plain, with derived chunk lists** | 0.37 | 1 | 56 | Paragraphs of a busy replica cost what they did when extended | A sixteenth of the memory. The first 1,000 or so paragraphs of a replica are slow. |
 
@@ -82,6 +82,14 @@ A replica with 500 queries a second gets there in about 2.5 minutes (extrapolate
 
 Extension does not lower the mean here, for 1.5 to 1.8 times the bytes. Derived lists gain little: after 2,000 paragraphs, one takes 3,004 µs under `english`.
 
+**The comparison with Lucene got worse.** `peers query-engine` has 200 organizations of real text, without titles or permissions, and there extension did speed up short queries.
+These are medians of three simultaneous pairs on a busy machine. Lucene was not run again.
+
+| Queries per CPU-second | `or` | `and` | Phrase | Prefix | Index, MB |
+| --- | --- | --- | --- | --- | --- |
+| Old, extended | 16,256 | 23,230 | 18,733 | 16,074 | 206 |
+| New | 12,219 | 17,912 | 17,939 | 15,267 | 121 |
+
 ## The ranked index
 
 The prototype covers a whole partition with lists of documents in descending order of score: for each title term, each pair of title terms, and each term's best thirty-second.
@@ -130,7 +138,8 @@ One hit in 5,000 queries differed between old and new. The benchmark had left a 
 
 ## Limits and next steps
 
-- **Larger segments are the cheapest gain:** 512 MiB in place of 128 take a fifth off short queries. A threshold from the router takes 40 to 55%.
+- **Larger segments are the cheapest gain:** 512 MiB in place of 128 take a fifth off short queries. A threshold from the router takes a third to a half.
 - Paragraphs have no exact sublinear method, and no work budget. Storing the lists of only the frequent terms would spare replicas the slow period, for about 0.11 of the text (computed, not built).
+- Derived lists for short queries might recover the loss against Lucene, if a segment used them only where they pay.
 - A generation without a table of statistics counts dead postings, which extended segments did faster.
 - Totals and facets visit every match. Partitions above 8 GB were not measured.
