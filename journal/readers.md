@@ -39,3 +39,7 @@ Each reader also costs a copy in every build, so it needs nodes that are 1.4 tim
 - **Readers left within seconds of a fall of the load:** 9 of 31 within 8 s, after minutes of copying. A peak now fades by the partition's size.
 
 Neither change has run at that size. A partition still adds its readers one after another.
+
+## On twelve machines
+
+Does a saturated copyset now send a reader of 5 GB at the speed of its network, and do [the other generators](divided-generators.md) relieve one that stalls? Both need real machines, but no more than twelve servers and five generators.
