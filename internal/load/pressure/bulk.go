@@ -105,10 +105,21 @@ func (c *Controller) PaceReplicaCopy(ctx context.Context, output io.Writer) io.W
 	coreCount := time.Duration(c.coreCount)
 	paceStart := sync.OnceFunc(func() { c.PaceBulkWork(ctx, copyOverheadBytes, maxCopyStartDelay/coreCount) })
 	minRate := minCopyBytesPerSecond + minCopyBytesPerSpareCore*(coreCount-1)
-	return pacedWriter{c.PaceSends(ctx, output), func(byteCount int) error {
+	// dueTime is when the bytes so far would be sent at minRate. On a saturated node, every wait overruns its timeout by milliseconds.
+	var dueTime time.Time
+	return pacedWriter{output, func(byteCount int) error {
 		paceStart()
-		c.PaceBulkWork(ctx, int64(byteCount/copyCostDivisor), time.Second*time.Duration(byteCount)/minRate)
-		return ctx.Err()
+		if earliest := time.Now().Add(-sampleInterval); dueTime.Before(earliest) {
+			dueTime = earliest
+		}
+		maxDelay := time.Second * time.Duration(byteCount) / minRate
+		if dueTime = dueTime.Add(maxDelay); time.Until(dueTime) > 0 {
+			c.PaceBulkWork(ctx, int64(byteCount/copyCostDivisor), maxDelay)
+			if now := time.Now(); now.Before(dueTime) {
+				dueTime = now
+			}
+		}
+		return c.copies.waitForBudget(ctx, byteCount)
 	}}
 }
 

@@ -49,20 +49,21 @@ func newCopyBudget() *copyBudget {
 	return b
 }
 
-// PaceSends returns a writer that passes bytes to the connection output within the network's budget.
+// PaceSends returns a writer that passes a build's bytes to the connection output within the network's budget.
 func (c *Controller) PaceSends(ctx context.Context, output io.Writer) io.Writer {
-	b := c.copies
-	return pacedWriter{NewYieldingWriter(output), func(byteCount int) error {
-		if err := b.turn.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer b.turn.Release(1)
-		if delay := time.Until(*b.resumeTime.Load()); delay > 0 && !ctxtime.TrySleep(ctx, delay) {
-			return ctx.Err()
-		}
-		defer b.sentBytes.Add(int64(byteCount))
-		return b.limiter.WaitN(ctx, byteCount)
-	}}
+	return pacedWriter{NewYieldingWriter(output), func(byteCount int) error { return c.copies.waitForBudget(ctx, byteCount) }}
+}
+
+func (b *copyBudget) waitForBudget(ctx context.Context, byteCount int) error {
+	if err := b.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer b.turn.Release(1)
+	if delay := time.Until(*b.resumeTime.Load()); delay > 0 && !ctxtime.TrySleep(ctx, delay) {
+		return ctx.Err()
+	}
+	defer b.sentBytes.Add(int64(byteCount))
+	return b.limiter.WaitN(ctx, byteCount)
 }
 
 // adjustRate ends an interval at now, and returns the new rate.

@@ -86,7 +86,8 @@ func (l *requestLimiter) applyState(state pressure.State) {
 		l.pressure.ReportWaitingEdits()
 	}
 	// Only one organization's share shrinks: a slow disk looks the same, and must not refuse ordinary traffic.
-	l.edits.SetOrgRequestCount(min(max(int64(state.WindowBytes)/largeRecordBytes, 2*l.coreCount), 24*l.coreCount))
+	// Half of the least share waits for the next batch of edits.
+	l.edits.SetOrgRequestCount(min(max(int64(state.WindowBytes)/largeRecordBytes, 4*l.coreCount), 24*l.coreCount))
 }
 
 // estimateCost returns the work of a record, in bytes of text.
