@@ -43,3 +43,16 @@ Neither change has run at that size. A partition still adds its readers one afte
 ## On twelve machines
 
 Does a saturated copyset now send a reader of 5 GB at the speed of its network, and do [the other generators](divided-generators.md) relieve one that stalls? Both need real machines, but no more than twelve servers and five generators.
+
+The largest of 20 organizations had 5.1 GB in one partition, and 3,500 queries and 1,400 edits a second, which is far more than three nodes serve. One run each, on different machines, with no violation:
+
+| Change | Snapshot and its restore | Segments | Why |
+| --- | --- | --- | --- |
+| A least rate of 16 MiB/s for each spare core, as a timeout of each wait | 96 s | 54 s | The network's budget stayed unused. Each 128 KiB also waited for a timer and a poll of the network, which take milliseconds on a saturated node. |
+| No wait while the copy is behind that rate | 50 s, at about 90 MB/s | 88 s | The segments came from the one replica whose network budget had fallen to 20 to 36 MB/s. The other two had about 130. |
+
+**So a reader of 5 GB still takes over two minutes from saturated nodes,** and one of 1 to 2 GB from merely busy ones took 19 to 27 s. Copying the segments from all replicas, and during the snapshot, is the next step.
+
+In both runs a quarter of all requests were degraded, nearly all of them the largest organization's stale answers. Its waits for the index averaged 3 ms, so lag was not the cause. My inference is that its refused puts left over
+1,024 documents awaiting their texts, since the generators repeat no refused edit, and every answer is then stale. Doubling the organization's least share of concurrent edits did not lower the refusals.
+In the second run, generators that lost 3 cores together were still the bottleneck in 7 of 16 windows; there were only three.
