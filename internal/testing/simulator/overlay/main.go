@@ -85,7 +85,9 @@ var patches = []patch{
 	drawFromSeed("math/rand/rand.go"), drawFromSeed("math/rand/v2/rand.go"), drawFromSeed("os/tempfile.go"),
 	{"runtime/rand.go", "mp.cheaprand = rand()", "mp.cheaprand = bootstrapRand()"},
 	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "uint32(drawRandom() % uint64(norder+1))"},
-	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(drawSimulatedRandom())"},
+	// A timer draws its order among equal times once. When it enters the heap depends on the addresses of a select's channels.
+	{"runtime/time.go", "t.rand = cheaprand()", ""},
+	insertAfter("runtime/time.go", "t.isFake = true", "t.rand = uint32(drawSimulatedRandom())"),
 	// A new object can draw random numbers, so a collection must not empty pools.
 	insertAfter("sync/pool.go", "func poolCleanup() {", "if true { return }"),
 	replaceHasher("map.go"), replaceHasher("runtime.go"), replaceHasher("runtime_fast64.go"), replaceHasher("table.go"),
@@ -96,7 +98,7 @@ var patches = []patch{
 	// The real machine is hidden.
 	insertAfter("runtime/debug.go", "func GOMAXPROCS(n int) int {", `if simulation.coreCount > 0 { return simulation.coreCount }
 		// A semaphore in a package variable is shared by all processes, and a killed one keeps its slots.
-		if gogetenv("GENSWITCH_SIMULATION") != "" { return 256 }`),
+		if gogetenv("GENSWITCH_SIMULATION") != "" { return 64 }`),
 	insertAfter("runtime/metrics/sample.go", "runtime_readMetrics(unsafe.Pointer(&m[0]), len(m), cap(m))", "for i := range m { m[i].Value.scalar = 0 }"),
 	insertAfter("os/file_unix.go", "func openFileNolog(name string, flag int, perm FileMode) (*File, error) {",
 		`if (stringslite.HasPrefix(name, "/proc/") && !stringslite.HasPrefix(name, "/proc/self/cwd") || stringslite.HasPrefix(name, "/sys/")) && runtime.GetSimulatedProcess() != nil {
