@@ -30,13 +30,17 @@ the router's handler, and a build worker as a goroutine.
 | Each new map draws a random number, and `crypto/tls` caches certificates by weak pointers, so a collection shifts the stream. | Reading. The change alone did not make seeds repeat. | Maps read the state without advancing it. |
 | The cleanup of a segment calls `unix.Munmap`, whose mutex `unix.Mmap` shares. A step that met it ended early. | A binary trace of all steps. 5 of 8 seeds differed. | The step waits for the cleanup. 14 of 15 seeds then repeated. |
 | The first remedy waited only while spinning, which a starving mutex skips. | Inference from the remaining seed. | It waits before the semaphore. |
+| A `select` adds its timers to the heap in the order of its channels' addresses, and a timer drew its rank among equal times whenever it entered the heap. | A trace of all random numbers showed the extra draw, and reading gave the addresses. 7 of 40 seeds differed. | A timer draws once, when it is created. 40 of 40 seeds then repeated. |
 
-Wrong guesses: the length of the directory's name, and the start time of the process. A trace with one `println` for each step hid the cause in 18 of 18 runs, and a buffered one showed it in 1 of 6.
+Wrong guesses: the length of the directory's name, the start time of the process, and the collector's interruption of `cleanHead`, after whose removal 12 of 40 seeds differed. A trace with one `println` for each step hid the cause in 18 of 18 runs, and a buffered one showed it in 1 of 6.
 
 ## What it found
 
 - **The checker missed three injected defects,** because virtual time stands still within a step: a search that starts at the instant of an acknowledgement counted as concurrent. The recorder's clock now rises with each reading.
 - **The reference and the product disagreed** on a term whose sampled frequency exceeds the number of chunks (464 of 460), in seed 8. The reference was wrong.
+- **No bug of the product,** in 1,013 seeds with 706 virtual minutes, spread over six commits during the work on cluster version 3. The goal of 10,000 minutes would take about 50 hours of CPU time (an extrapolation).
+
+Scripts detect all 21 injected defects that have one. Random faults are less sure. Of seeds 1 to 20, with `-bugs`, all detected `skip-read-barrier`, and 9 `trust-guessed-user`. The other defects were not measured that way.
 
 ## Cost
 
@@ -49,4 +53,11 @@ Figures are CPU time on a shared machine with a load average of 30 to 120.
 | Also a sixth of the traffic, half of that corpus, and no repairs | 8 s | 45 s |
 | A script with a defect | 0.3 to 1 s | 0.2 to 31 s |
 
-The remaining profile is flat: the product's own work for each request.
+The remaining profile is flat: the product's own work for each request. The scripts and 70 seeds took 1,216 s of CPU time, so `.ci/run` has 50 seeds, about 35 virtual minutes, and `.ci/full` over 200 minutes.
+
+## Not done
+
+- Power loss drops only unsynced writes through `vfs.FS`. Segment files of workers, and creations, renames and removals, survive it.
+- The workload has no rollback of some organizations, no repository backup and no `recover`.
+- Three safeguards of the one-round search have no injected defect: the home partition's check of the generation, `precedesTokens`, and the confirmation of a pinned view. Nor has the gate's majority.
+- A mixed cluster needs two binaries, so only the finalization is simulated.
