@@ -18,6 +18,8 @@ const (
 	longSearchTime = 20 * time.Millisecond
 	// maxSlotWait bounds the wait for the first time slice. Only a long search waits for its organization's queue again.
 	maxSlotWait = 500 * time.Millisecond
+	// No surplus slice starts within staleViewLifetime of a stale view.
+	staleViewLifetime = time.Second
 	// maxTicketsPerCore bounds an organization's searches.
 	maxTicketsPerCore = 128
 )
@@ -29,7 +31,8 @@ var errNoSlot = apierror.New(apierror.Overloaded, "the node has no capacity for 
 // to the end of that queue only after each longSearchTime. Otherwise one of ten slices would wait for the queue ten times.
 //
 // Searches do not block, and Go polls the network only if a thread is idle, or after 10 ms. So a slice is surplus if its
-// organization, or all long searches, have three quarters of the threads in slices that are not. It starts only after a poll.
+// organization, or all long searches, have three quarters of the threads in slices that are not. It starts only after a poll,
+// and not while indexing lags: its workers have a low priority, so they need the cores that searches leave.
 type scheduler struct {
 	coreCount int
 	isPaging  func() bool
@@ -47,6 +50,8 @@ type scheduler struct {
 	// virtualTime is the greatest usedTime with which an organization got a slot. A new one starts there, so idleness earns no credit.
 	virtualTime time.Duration
 	meter       balance.LoadMeter
+	// staleTime is when a search last found an index that lagged.
+	staleTime time.Time
 }
 
 type orgShare struct {
@@ -85,6 +90,12 @@ func (s *scheduler) buildReport(org string) *pb.NodeReport {
 	load, orgLoad := s.meter.GetLoad(now), s.meter.GetOrgLoad(org, now)
 	s.mutex.Unlock()
 	return &pb.NodeReport{Load: float32(load), OrgLoad: float32(orgLoad), CoreCount: uint32(s.coreCount), IsPaging: s.isPaging()}
+}
+
+func (s *scheduler) recordStaleView() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.staleTime = time.Now()
 }
 
 // acquireSlot returns a running ticket, or fails with Overloaded within maxSlotWait.
@@ -152,16 +163,20 @@ func (s *scheduler) grantSlotsLocked() {
 	if s.isPaging() {
 		threadCount *= pressure.PagingConcurrencyFactor
 	}
-	// Neither one organization nor all long searches get the last slot.
 	slotCount, shareCount := threadCount+max(1, threadCount/4), max(1, threadCount*3/4)
+	// Neither one organization nor all long searches get the last slot.
+	maxCount := slotCount - 1
+	if len(s.waiting) > 0 && time.Since(s.staleTime) < staleViewLifetime {
+		maxCount = shareCount
+	}
 	canRun := func(t *ticket) bool {
 		// Started searches hold their buffers while they wait. Those that are not long precede all others, and so are few too.
-		return (t.isStarted || t.org.longTicketCount < slotCount) && (t.org.longTicketCount == 0 || s.longCount < slotCount-1)
+		return (t.isStarted || t.org.longTicketCount < slotCount) && (t.org.longTicketCount == 0 || s.longCount < maxCount)
 	}
 	for s.runningCount < slotCount {
 		var next *ticket
 		for _, org := range s.waiting {
-			if org.runningCount < slotCount-1 && (next == nil || org.usedTime < next.org.usedTime) {
+			if org.runningCount < maxCount && (next == nil || org.usedTime < next.org.usedTime) {
 				if index := slices.IndexFunc(org.waiters, canRun); index >= 0 {
 					next = org.waiters[index]
 				}

@@ -231,3 +231,26 @@ func TestLongSearchesDelayAShortOneOfTheirOrgByOneTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestOrgLeavesCoresToIndexingThatLags(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		s := newTestScheduler()
+		ctx, cancel := context.WithCancel(t.Context())
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		defer cancel()
+		for range testCoreCount {
+			clients.Go(func() { _, _ = runSearch(ctx, s, "hot", time.Minute) })
+		}
+		countRunning := func(delay time.Duration) int {
+			time.Sleep(delay + time.Microsecond)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			return s.runningCount
+		}
+		require.Equal(t, testCoreCount, countRunning(timeSlice))
+		s.recordStaleView()
+		require.Equal(t, testCoreCount*3/4, countRunning(2*timeSlice))
+		require.Equal(t, testCoreCount, countRunning(staleViewLifetime))
+	})
+}
