@@ -53,7 +53,7 @@ The largest of 2,000 organizations has 12% of the queries and 8 partitions. Pair
 | 60,000; one for each 0.9 cores | Before | 92; 94 | 111; 112 | 1.5; 1.6 | 0.53 | 0.16; 0.17 |
 | | Now | 68; 75 | 77; 87 | 1.3; 1.4 | 0.95 | 0.03; 0.03 |
 
-**Spreading does not replace readers.** Without them, all three replicas saturate. The 801 ms are probably searches that wait 250 ms for a slot on each of them, which fewer hedges leave the budget for.
+**Spreading does not replace readers.** Without them, all three replicas saturate. The 801 ms are probably searches that waited 250 ms for a slot on each of them, which fewer hedges leave the budget for.
 
 ## Stalls
 
@@ -79,6 +79,30 @@ The busiest node held an estimated 6.7 slots for 2.5 cores of searching. At the 
 Why the guest's kernel left a core idle beside waiting threads is not known.
 
 An organization may now hold all slots but one. A slice beyond three quarters of the threads first waits for a poll of the network, which Go makes once a thread has nothing else to run. At first a slice also counted as beyond that share beside others that were waiting for a poll, so under a queue all of them waited.
+
+## Real processes
+
+On a quiet machine of 32 cores, with three alternating runs and no violation. Cells are query p99s in ms.
+
+| Run | Before | After |
+| --- | --- | --- |
+| `uneven` with 400,000 documents, worst 10 s; the spreading and the scheduler, before the changes under "Stalls" | 92; 35; 38 | 40; 39; 42 |
+| Its largest organization | 122; 47; 59 | **64; 68; 72** |
+| `hot` with 500,000 documents: dabfccc8, and efc6a840, which also has fewer rounds | 230; 152; 236 | 98; **254**; 95 |
+| Its busiest node over the mean | 2.7; 2.8; 2.7 | 2.5 each time. Both partitions were on the same three nodes, and no reader arrived within the 23 s. |
+
+`uneven` was not run again after the changes that its largest organization prompted. `overload_outlasts_brief_pause` passed twice of two, as did dabfccc8.
+
+## 100 machines
+
+ad09bc03 missed the target: at half of the load, the p99 was 315 ms and the busiest node had 3.3 times the mean.
+
+- **The saturated copysets had no reader yet.** A reader took its share within 12 s, the interval that I examined. A voter with 3.4 stolen cores served 561 searches a second, and a fast one 2,812.
+- **The clients did not herd.** The median router used 0.34 cores, the busiest 0.42, and those on slow machines 0.1.
+- **Slices beyond three quarters gained almost nothing.** A saturated node used 5.1 cores, and its threads waited 2.4 s a second in the kernel's run queue. That is nearly all of its 8 threads, so none was idle to poll, although a core was.
+  A `GOMAXPROCS` above the number of cores may use that core, for an estimated 12 to 20% more searches. It was not tried.
+- **A search went to the end of its organization's queue after each slice,** and the slowest 1% waited 580 ms. It now keeps its position for 20 ms, and the first wait may take 500 ms in place of 250.
+  With simulated bursts, the p99 fell from 259 to 117 ms, and the median rose from 21 to 43. In an overloaded `hot`, the queue of the slowest 1% went from 162, 170 and 77 ms to 97, 121 and 103, and the p99s were too noisy to compare.
 
 ## Hedges
 
