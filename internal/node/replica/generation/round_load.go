@@ -130,11 +130,12 @@ func (o *orgIndex) requestLoadRound(isSearch bool) (extension time.Duration, has
 	return max(0, time.Until(load.waitEnd)), true
 }
 
-// getTaskBytes returns the size of the tasks of the claimed round. A search gets small ones, which run in parallel.
+// getTaskBytes returns the size of the tasks of the claimed round. Only small ones run in parallel, so a search gets
+// those, and so does a replica that has fallen behind.
 func (o *orgIndex) getTaskBytes(roundBytes int) int {
 	o.scheduleMutex.Lock()
 	defer o.scheduleMutex.Unlock()
-	if !o.load.isLoadRound || o.load.isSearched.Load() {
+	if !o.load.isLoadRound || o.load.isSearched.Load() || roundBytes > 2*maxLoadTaskBytes {
 		return maxTaskBytes
 	}
 	// Equal parts leave no small remainder.

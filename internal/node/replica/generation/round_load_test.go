@@ -171,3 +171,9 @@ func TestNoChangeStaysUnindexedWhateverFollowsADeferredRecord(t *testing.T) {
 	})
 	f.requireIndexEqualsStore()
 }
+
+func TestReplicaThatIsBehindALoadIndexesInParallel(t *testing.T) {
+	o := &orgIndex{load: loadState{isLoadRound: true}}
+	require.GreaterOrEqual(t, o.getTaskBytes(loadRoundBytes), loadRoundBytes)
+	require.Equal(t, maxTaskBytes, o.getTaskBytes(10*loadRoundBytes))
+}
