@@ -75,6 +75,10 @@ organizations. The answers reach their owner through the leader, so their interv
 With one of three generators on one machine stopped for two thirds of the time, in stalls of 20 to 200 ms, that one sent no query in the two windows that the stalls filled. The total stayed at 460 a second, with a p99 of 51 and 19 ms, and no violation.
 `TestAdoptedQueriesAreCheckedAgainstTheWritesOfTheirOwner` finds a planted leak through the adopted queries.
 
+On separate machines, two runs had 12 servers and 12,400 queries a second. With 5 generators that lost at most 2.7 cores, the p99 of the delay until a query began was 1 to 3 ms in all 17 windows.
+With 3 generators, of which two often lost 3 to 5 cores, the queries followed the steal: those two sent between none and 80,000 in a window. But only one of three can be relieved, and 7 of 16 windows were still the generators', with delays
+of 36 to 933 ms. That run also confirmed the failures' cause: all 7,967 had never been sent. The relief has not run at full size.
+
 A query now generates its document only up to the window from which it draws words. That takes 44 to 50 µs and not 65 to 76 (`BenchmarkQueryText`), or about 6% of a generator's CPU time less.
 Under 0.5% of a seed's queries differ, since the window moves by a few bytes where a body was cut before a character.
 

@@ -48,6 +48,9 @@ On those 3 cores, a fifth of the time is now idle. Goroutine dumps showed 4.3 of
 At full size (ad09bc03, one run), workers took 0.55 cores of the mean machine for 178 s, where dabfccc8's took about 0.8 for 253. The first 70 s ran at 3 GB/s, with up to 208 MB/s on the mean disk, which is near its limit.
 The last 10% took about 50 s with most cores idle, while replicas were moving. Which organizations were last was not recorded.
 
+**A regression that one machine did not show.** In two runs on 12 machines, with an organization of 5 GB in one partition, the load was not indexed 30 s after its end. One node's workers alone were busy, at 0.6 and 0.8 cores.
+A node runs only one task of 24 MiB at a time, so I infer that a follower had fallen behind and caught up on one core. A round of over 48 MiB now gets the small, parallel tasks again. That has not been run on separate machines.
+
 ## What was left alone
 
 - The JSON library takes 4.5% of a load, and reads each body twice. A prototype that unescapes bodies itself saved 3 s a GB, but repeats the library's validation.
