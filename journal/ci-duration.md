@@ -21,7 +21,7 @@ A wrong guess was that scripts need a quiet machine. All that measure no speed r
 | --- | --- |
 | Steps run side by side, in stages. | The last stage takes 217 s, and its steps add up to 1,138 s. |
 | 311 scripts with a Go test, 57 that measure speed or memory, and the regression seeds run in `.ci/full`. | About 6,000 CPU-seconds, and the time in which three scripts had the machine. `.ci/run` keeps 88 scripts. |
-| The linters start after the compiler, and reuse its output. | They take 360 CPU-seconds in place of 1,400, and the compiler 280 more. |
+| The linters start after the compiler, and reuse its output. | They take 360 CPU-seconds in place of 1,400. |
 | Three steps divide the race tests of `engine/search`. | The longest takes 217 s in place of 334. |
 | The reference ends its search for synonyms at the longest entry. | The tests of `engine/search` take 88 CPU-seconds in place of 280. |
 
