@@ -27,6 +27,17 @@ A build with switches drew the variant at random for each query, so all variants
 
 Home first saves calls, and no latency. The further rounds here are mostly probes, and precede the second fix below.
 
+| Bench box, `uneven`, 12 nodes, 300,000 documents, 900 queries a second; median of 3 runs, 3,000 queries each | p50 (range), ms | p99 range, ms | Rounds | Calls | Barriers | Search, ms | Confirmation, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| No table, no digests of uncommitted entries (separate runs) | 16.0 (14.8–31.4) | 47–143 | 2.28 | 8.2 | 9.1 | 2.53 | 1.34 |
+| The earlier rounds | 16.1 (15.5–17.5) | 60–109 | 2.31 | 8.0 | 9.2 | 2.75 | 1.22 |
+| Home first | 15.6 (15.0–16.4) | 79–108 | 2.15 | 5.3 | 8.2 | 2.30 | 0.56 |
+| One round | 9.1 (8.8–9.6) | 33–80 | 1.17 | 4.4 | 8.2 | 2.50 | 0.56 |
+| And pinned confirmation | 9.1 (8.7–9.5) | 33–85 | 1.18 | 4.4 | 8.2 | 2.46 | 0.44 |
+
+Only the guess shortens the median. The table alone shows no gain at this size, and the pin none in latency. A sixth of the guessed searches still fetch texts in a second round.
+In the closed loop, the build without tables answered 254 to 303 queries per CPU-second, and the mix of the four variants 284 to 310. The ranges overlap.
+
 On 100 machines (`large`, one run, no violation), the largest organization took 1.2 rounds, 9 calls and 8.4 barriers, in place of 3.8, 40 and 18. It had 8 partitions in place of 16.
 But its 15 to 22 ms of search now ran on 24 nodes, which saturated at half of the load.
 
