@@ -93,6 +93,19 @@ On a quiet machine of 32 cores, with three alternating runs and no violation. Ce
 
 `uneven` was not run again after the changes that its largest organization prompted. `overload_outlasts_brief_pause` passed twice of two, as did dabfccc8.
 
+### Overload: two open questions
+
+| `bench overload`, 4 cores, floods of 10 s; six runs with the new scheduler, and none without | Result |
+| --- | --- |
+| `expensive_queries`; `four_searchers` | Other organizations had a p99 of 65 to 71 and 59 to 88 ms, and nothing was degraded. |
+| `queries`; `mixed` | **The revocation p99 exceeded 1 s in 4 and in 5 of the runs,** with up to 2.6 s. |
+
+On two cores of a busy machine, `queries` gave revocations a p99 of 0.9, 1.0 and 0.7 s with dabfccc8, and **1.5, 2.7** and 0.5 s with b87585bc. Queries and edits were as late, so the wait is probably in the router or the generator.
+Those runs neither show nor exclude a regression. They need repeating on a quiet machine, with 5176186e, the commit before the spreading.
+
+`hot` with `--documents 400000 --traffic-cores 72` overloads three nodes of two cores. In six runs, **1.5 to 29% of all requests were stale,** and some broke the guard on the visibility of edits. No run with the old scheduler had that load.
+The inferred cause is that searches on both cores starve the indexing workers, which have a low priority. So no slice starts beyond three quarters within 1 s of a stale view. **That change has only a unit test.**
+
 ## 100 machines
 
 ad09bc03 missed the target: at half of the load, the p99 was 315 ms and the busiest node had 3.3 times the mean.
