@@ -269,7 +269,11 @@ func runModelImports(t *testing.T, omitsID bool) {
 			}
 			options.batchRecordLimit = 1 + random.IntN(4)
 			api := client.New([]string{"http://router"}, "token", client.WithHTTPClient(&http.Client{Transport: cluster}), client.WithoutRetries())
-			summary, err := importReader(t.Context(), api, newPipe(input.String()), options)
+			var reader io.Reader = bytes.NewReader(input.Bytes())
+			if omitsID { // Such a file is refused whole.
+				reader = newPipe(input.String())
+			}
+			summary, err := importReader(t.Context(), api, reader, options)
 			require.NoError(t, err, "seed %d", seed)
 			require.EqualValues(t, changeCount, summary.RecordCount)
 			require.Empty(t, cluster.violation, "seed %d, input:\n%s", seed, &input)

@@ -575,7 +575,7 @@ func TestWithheldRepetitionWithAnEpochClosesNothing(t *testing.T) {
 			cluster.registers.applyOperation(t, repeated)
 		}
 		codes := writeLines(t, startUnlimitedBulk(cluster.newWriter()), newLines(first, setInvalid(newPut(wholeOrg, "d", 2, nil)), repeated))
-		require.Contains(t, []string{"withheld", "duplicate"}, codes[2], "variant %d", variant)
+		require.Equal(t, []string{"withheld", "duplicate"}[variant%2], codes[2], "variant %d", variant)
 		require.True(t, cluster.registers.canRead(rowID{org: wholeOrg, id: "d"}), "variant %d", variant)
 	}
 }

@@ -55,7 +55,7 @@ func (c *checker) checkTableEstimates(index *reference.Index, searches []*Search
 	var last *Search
 	var lengthError float64
 	for _, search := range searches {
-		if search.Statistics != nil && search.Statistics.DocumentCount >= minCheckedTableDocuments {
+		if search.Statistics != nil && max(search.Statistics.DocumentCount, uint64(index.GetDocumentCount())) >= minCheckedTableDocuments {
 			titleError, chunkError, byTerm := index.MeasureTableErrors(search.Statistics, minCheckedTermShare)
 			maps.Copy(termErrors, byTerm)
 			last, lengthError = search, max(lengthError, titleError, chunkError)

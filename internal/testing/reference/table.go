@@ -38,6 +38,9 @@ func (x *Index) MeasureTableErrors(table *api.TableStatistics, minShare float64)
 	return measureError(estimated.titles.getMeanLength(), x.titles.getMeanLength()), measureError(estimated.chunks.getMeanLength(), x.chunks.getMeanLength()), byTerm
 }
 
+// GetDocumentCount returns the true number of documents, whatever a table says.
+func (x *Index) GetDocumentCount() int { return len(x.documents) }
+
 func (s statistics) getShare(term string) float64 {
 	return float64(s.documentFrequencies[term]) / float64(max(s.passageCount, 1))
 }
