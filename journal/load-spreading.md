@@ -101,7 +101,16 @@ On a quiet machine of 32 cores, with three alternating runs and no violation. Ce
 | `queries`; `mixed` | **The revocation p99 exceeded 1 s in 4 and in 5 of the runs,** with up to 2.6 s. |
 
 On two cores of a busy machine, `queries` gave revocations a p99 of 0.9, 1.0 and 0.7 s with dabfccc8, and **1.5, 2.7** and 0.5 s with b87585bc. Queries and edits were as late, so the wait is probably in the router or the generator.
-Those runs neither show nor exclude a regression. They need repeating on a quiet machine, with 5176186e, the commit before the spreading.
+Those runs neither show nor exclude a regression. 
+**Three alternating runs on a quiet machine show a regression, whose cause is unknown.** The command was `bench overload --profile small --cores 4 --scenarios queries,mixed --duration 10s --warm-up 2s --serve 3s`.
+
+| Revocation p99, s | dabfccc8 | 92ff0ff4 |
+| --- | --- | --- |
+| `queries` | 0.50; 0.58; 0.56 | **1.16; 1.04; 1.39** |
+| `mixed` | 7.9; 3.3; 1.0 | 2.0; 1.9; 2.7 |
+
+The scheduler was the first guess. With four clusters side by side, two runs each gave 0.4 and 0.7 s unchanged, 2.6 and 0.6 with the old share of slots, 0.5 and 1.8 with the old slot wait, and 1.5 and 1.4 with both.
+That is noise, and restoring them fixes nothing. The routers' earlier hedges and the client's choice of routers were not tried.
 
 `hot` with `--documents 400000 --traffic-cores 72` overloads three nodes of two cores. In six runs, **1.5 to 29% of all requests were stale,** and some broke the guard on the visibility of edits. No run with the old scheduler had that load.
 The inferred cause is that searches on both cores starve the indexing workers, which have a low priority. So no slice starts beyond three quarters within 1 s of a stale view. **That change has only a unit test.**
