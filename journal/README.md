@@ -217,6 +217,7 @@ are those of the commit and machine that an entry describes.
 | [dabfccc8 at full size](full-size-dabfccc8.md) | Where does the time go on 100 machines, under the full load? |
 | [Spreading at full size](full-size-spreading.md) | What holds on 100 machines with spreading, tables and one round, and what stands in the way? |
 | [Divided generators](divided-generators.md) | How do several machines send one organization's requests without a weaker check? |
+| [Stalls of virtual machines](virtual-machine-stalls.md) | Why do the test machines lose cores, and which threads wait longest? |
 | [Hot nodes on one machine](hot-profile.md) | Which setting reproduces them? |
 | [Slow machines on one machine](uneven-profile.md) | How are slow machines reproduced cheaply, and what do they break? |
 | [Search profiles](search-profiles.md) | Where does a slow search spend its time, and what does recording that cost? |

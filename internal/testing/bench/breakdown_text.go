@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ const (
 	// limitDiskMegabytesPerSecond is the best sustained rate of the disks of journal/full-size-dabfccc8.md, which bound its load and its builds.
 	limitDiskMegabytesPerSecond = 250
 	listedMachineCount          = 5
+	listedCauseCount            = 5
 	// minProfiledDuration leaves out the periods that have too few profiled queries.
 	minProfiledDuration = 3 * time.Second
 )
@@ -32,7 +34,7 @@ func formatPercentiles(latency history.Latency) string {
 }
 
 func (b *Breakdown) formatTables(coreCount int) string {
-	text := b.formatLatencies(coreCount) + b.formatTransfers() + b.formatUsage() + b.formatBalance() + b.formatProfiledQueries() + b.formatWindows()
+	text := b.formatLatencies(coreCount) + b.formatCauses() + b.formatTransfers() + b.formatUsage() + b.formatBalance() + b.formatProfiledQueries() + b.formatWindows()
 	if uncertainty := b.ClockUncertainty; uncertainty.Count > 0 {
 		text += fmt.Sprintf("\nFor the check, %d moves of queries to another generator's clock widened them: p50 %s, p99 %s, at most %s\n",
 			uncertainty.Count, formatDuration(uncertainty.P50), formatDuration(uncertainty.P99), formatDuration(uncertainty.Max))
@@ -61,13 +63,25 @@ func (b *Breakdown) formatLatencies(coreCount int) string {
 	var rows []string
 	for _, p := range b.Periods {
 		if f := p.Figures; f.RequestCount > 1 {
-			rows = append(rows, fmt.Sprintf("%s\t%.1f s\t%.0f%%\t%s\t%s\t%.0f; %.0f\t%s\t%s\t%.0f\t%.3f%%\t%s", p.Name, (p.End-p.Start).Seconds(), 100*float64(p.TrafficCoreCount)/float64(coreCount),
+			rows = append(rows, fmt.Sprintf("%s\t%.1f s\t%.0f%%\t%s\t%s\t%.0f; %.0f\t%s\t%s\t%.0f\t%.3f%%; %.3f%%\t%s", p.Name, (p.End-p.Start).Seconds(), 100*float64(p.TrafficCoreCount)/float64(coreCount),
 				formatPercentiles(f.Queries), formatPercentiles(f.LargestOrgQueries), convertToMilliseconds(f.WorstWindowP99), convertToMilliseconds(f.WorstLargestOrgWindowP99),
-				formatPercentiles(p.Machines.PeerRoundTrip), formatPercentiles(f.Revocations), convertToMilliseconds(f.Edits.P99), 100*f.GetDegradedShare(), formatBrokenGuards(f, p.End-p.Start)))
+				formatPercentiles(p.Machines.PeerRoundTrip), formatPercentiles(f.Revocations), convertToMilliseconds(f.Edits.P99), 100*f.GetDegradedShare(), 100*f.GetLargestOrgDegradedShare(), formatBrokenGuards(f, p.End-p.Start)))
 		}
 	}
 	return formatTable("Latency in ms, as p50; p99",
-		"Period\tTook\tLoad\tQueries\tLargest organization\tWorst 10 s: all; largest\tLimit: plain round trip\tRevocations\tEdit p99\tDegraded\tBroken guards", rows)
+		"Period\tTook\tLoad\tQueries\tLargest organization\tWorst 10 s: all; largest\tLimit: plain round trip\tRevocations\tEdit p99\tDegraded: all; largest\tBroken guards", rows)
+}
+
+func (b *Breakdown) formatCauses() string {
+	var rows []string
+	for _, period := range b.Periods {
+		counts := period.Figures.CauseCounts
+		causes := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b)) })
+		for _, cause := range causes[:min(len(causes), listedCauseCount)] {
+			rows = append(rows, fmt.Sprintf("%s\t%d\t%s", period.Name, counts[cause], cause))
+		}
+	}
+	return formatTable("The most frequent causes of degraded requests", "Period\tRequests\tCause", rows)
 }
 
 func (b *Breakdown) formatTransfers() string {

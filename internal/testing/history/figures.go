@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"time"
 
@@ -53,6 +54,11 @@ type Figures struct {
 	DroppedCount int64 `json:"dropped_count,omitempty"`
 	// RetriedCount counts fresh answers and acknowledgements that came after a failed attempt.
 	RetriedCount int64 `json:"retried_count"`
+	// These two are the largest organization's parts of RequestCount and GetDegradedCount, with its writes.
+	LargestOrgRequestCount  int64 `json:"largest_org_request_count"`
+	LargestOrgDegradedCount int64 `json:"largest_org_degraded_count"`
+	// CauseCounts divides GetDegradedCount by the kind of request and its outcome or error.
+	CauseCounts map[string]int64 `json:"cause_counts,omitempty"`
 }
 
 // PhaseFigures are the figures of the requests that were scheduled during one phase.
@@ -70,6 +76,11 @@ func (f *Figures) GetDegradedCount() int64 {
 // GetDegradedShare returns GetDegradedCount as a share of all requests.
 func (f *Figures) GetDegradedShare() float64 {
 	return float64(f.GetDegradedCount()) / float64(max(f.RequestCount, 1))
+}
+
+// GetLargestOrgDegradedShare is GetDegradedShare for the largest organization.
+func (f *Figures) GetLargestOrgDegradedShare() float64 {
+	return float64(f.LargestOrgDegradedCount) / float64(max(f.LargestOrgRequestCount, 1))
 }
 
 // WriteText writes the figures as a table.
@@ -112,6 +123,28 @@ type sample struct {
 	Duration                                           time.Duration
 	Kind                                               sampleKind
 	IsStale, IsRefused, IsFailed, IsDropped, IsRetried bool
+	IsInLargestOrg                                     bool
+	// Cause is empty unless the request was degraded.
+	Cause string
+}
+
+// errorDetailPattern matches the quoted texts, and the words with a digit, in which errors of one cause differ.
+var errorDetailPattern = regexp.MustCompile(`"[^"]*"|\S*\d\S*`)
+
+// describeCause returns "" for a request that got a fresh answer in its first attempt.
+func describeCause(call *Call, kind sampleKind, isStale bool) string {
+	request := [...]string{kindQuery: "query", kindLargestOrgQuery: "query", kindEdit: "edit", kindPermission: "permission change"}[kind]
+	switch {
+	case isStale:
+		return request + ": stale"
+	case call.Outcome == OutcomeDropped:
+		return request + ": never sent"
+	case call.Outcome != OutcomeOK:
+		return request + ": " + errorDetailPattern.ReplaceAllString(call.Error, "N")
+	case call.RetryCount > 0:
+		return request + ": retried"
+	}
+	return ""
 }
 
 // sampleSet collects the measurements of a history. Its fields are exported for package gob.
@@ -127,21 +160,22 @@ func (s *sampleSet) addRecord(record Record) {
 	case search != nil && search.Probe != nil && search.Probe.VisibleAfter != nil:
 		s.Samples = append(s.Samples, sample{Time: search.Start, Duration: *search.Probe.VisibleAfter, Kind: kindVisibility})
 	case search != nil && search.Org == 0:
-		s.addCall(&search.Call, kindLargestOrgQuery, search.Stale)
+		s.addCall(&search.Call, search.Org, kindLargestOrgQuery, search.Stale)
 	case search != nil:
-		s.addCall(&search.Call, kindQuery, search.Stale)
+		s.addCall(&search.Call, search.Org, kindQuery, search.Stale)
 	case write != nil && (write.Op == client.OpPut || write.Op == client.OpDelete):
-		s.addCall(&write.Call, kindEdit, false)
+		s.addCall(&write.Call, write.Org, kindEdit, false)
 	case write != nil:
-		s.addCall(&write.Call, kindPermission, false)
+		s.addCall(&write.Call, write.Org, kindPermission, false)
 	}
 }
 
-func (s *sampleSet) addCall(call *Call, kind sampleKind, isStale bool) {
+func (s *sampleSet) addCall(call *Call, org OrgIndex, kind sampleKind, isStale bool) {
 	if call.Scheduled != 0 {
 		s.Samples = append(s.Samples, sample{
 			Time: call.Scheduled, Duration: call.End - call.Scheduled, Kind: kind, IsStale: isStale, IsRetried: call.RetryCount > 0,
 			IsRefused: call.Outcome == OutcomeRefused, IsFailed: call.Outcome == OutcomeUnknown, IsDropped: call.Outcome == OutcomeDropped,
+			IsInLargestOrg: org == 0, Cause: describeCause(call, kind, isStale),
 		})
 	}
 }
@@ -179,6 +213,7 @@ func summarizeSamples(samples []sample) Figures {
 		Edits:             computeLatency(samples, kindEdit),
 		Revocations:       computeLatency(samples, kindPermission),
 		EditVisibility:    computeLatency(samples, kindVisibility),
+		CauseCounts:       map[string]int64{},
 	}
 	for _, s := range samples {
 		switch {
@@ -196,6 +231,14 @@ func summarizeSamples(samples []sample) Figures {
 			f.RetriedCount++
 		}
 		f.RequestCount++
+		if s.Cause != "" {
+			f.CauseCounts[s.Cause]++
+		}
+		if s.IsInLargestOrg {
+			if f.LargestOrgRequestCount++; s.Cause != "" {
+				f.LargestOrgDegradedCount++
+			}
+		}
 	}
 	first, end := samples[0].Time, samples[len(samples)-1].Time+1
 	for next := first; next < end; next += windowLength {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"testing"
 	"time"
 )
@@ -19,11 +20,11 @@ func TestFiguresCountFromTheScheduledTimeInEachWindow(t *testing.T) {
 		case 1:
 			search.Stale = true
 		case 2:
-			search.Outcome = OutcomeRefused
+			search.Outcome, search.Error = OutcomeRefused, `partition 12 of "acme" is busy`
 		case 3:
 			search.RetryCount = 1
 		case 2001:
-			search.Outcome = OutcomeUnknown
+			search.Outcome, search.Error = OutcomeUnknown, `partition 7 of "apex" is busy`
 		case 2003:
 			search.Outcome = OutcomeDropped
 		}
@@ -39,6 +40,13 @@ func TestFiguresCountFromTheScheduledTimeInEachWindow(t *testing.T) {
 	}
 	if f.RequestCount != 2500 || f.StaleCount != 1 || f.RefusedCount != 1 || f.FailedCount != 2 || f.GetDegradedShare() != 5.0/2500 {
 		t.Errorf("expected 2500 requests with 1 stale, 1 refused, 2 failed and 1 retried, got %+v", f)
+	}
+	if f.LargestOrgRequestCount != 1250 || f.GetLargestOrgDegradedShare() != 1.0/1250 {
+		t.Errorf("expected 1 degraded request among the largest organization's 1250, got %+v", f)
+	}
+	expectedCauses := map[string]int64{"query: stale": 1, "query: retried": 1, "query: never sent": 1, "query: partition N of N is busy": 2}
+	if !maps.Equal(f.CauseCounts, expectedCauses) {
+		t.Errorf("expected the causes %v, got %v", expectedCauses, f.CauseCounts)
 	}
 	if len(report.Phases) != 2 || report.Phases[0].RequestCount != 2000 || report.Phases[1].FailedCount != 2 {
 		t.Errorf("expected 2000 requests in the first phase and 2 failures in the second, got %+v", report.Phases)
