@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Ports and functions that the other scripts share.
-: "${NODE_PORT:=7710}" "${ROUTER_PORT:=7700}" "${MONITOR_PORT:=7720}" "${GENERATOR_PORT:=7730}"
+: "${NODE_PORT:=7710}" "${ROUTER_PORT:=7700}" "${MONITOR_PORT:=7720}" "${GENERATOR_PORT:=7730}" "${ROUTERS_PER_MACHINE:=1}"
 
 format_list() {
   local format=$1 list
@@ -10,7 +10,8 @@ format_list() {
   echo "${list%,}"
 }
 format_node_addresses() { format_list "%s:$NODE_PORT" "$@"; }
-format_router_urls() { format_list "http://%s:$ROUTER_PORT" "$@"; }
+list_router_ports() { seq "$ROUTER_PORT" $((ROUTER_PORT + ROUTERS_PER_MACHINE - 1)); }
+format_router_urls() { for port in $(list_router_ports); do format_list "http://%s:$port" "$@"; done | paste -sd,; }
 
 # Sets binary, credentials, hosts, flags and GENSWITCH_TOKEN from "BINARY CREDENTIALS HOST... [-- FLAG...]".
 read_client_arguments() {

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Starts a node, a router and a monitor in the background. Run it on each machine, and again after a crash.
+# Starts a node, its routers and a monitor in the background. Run it on each machine, and again after a crash.
 set -euo pipefail
 if [ $# -lt 6 ]; then
   echo "usage: $0 BINARY CREDENTIALS DATA_DIRECTORY LOG_DIRECTORY THIS_HOST JOIN_HOST..." >&2
@@ -16,9 +16,13 @@ nohup "$binary" node --data-dir "$data_directory" --listen "$listen_host:$NODE_P
   --zone "${ZONE:-}" ${NODE_PPROF_ADDRESS:+"--pprof-listen=$NODE_PPROF_ADDRESS"} ${NODE_METRICS_ADDRESS:+"--metrics-listen=$NODE_METRICS_ADDRESS"} \
   --join "$join" --credentials "$credentials" >>"$log_directory/node.log" 2>&1 &
 echo $! >"$log_directory/node.pid"
-nohup "$binary" router --listen "$listen_host:$ROUTER_PORT" --allow-plain-http ${ROUTER_PPROF_ADDRESS:+"--pprof-listen=$ROUTER_PPROF_ADDRESS"} \
-  --join "$join" --credentials "$credentials" >>"$log_directory/router.log" 2>&1 &
-echo $! >"$log_directory/router.pid"
+pprof_address=${ROUTER_PPROF_ADDRESS:-}
+for port in $(list_router_ports); do
+  nohup "$binary" router --listen "$listen_host:$port" --allow-plain-http ${pprof_address:+"--pprof-listen=$pprof_address"} \
+    --join "$join" --credentials "$credentials" >>"$log_directory/router.log" 2>&1 &
+  echo $!
+  pprof_address=
+done >"$log_directory/router.pid"
 start_monitor "$binary" "$listen_host" "$log_directory" --probe-dir "$(dirname "$data_directory")" \
   --node-pid-file "$log_directory/node.pid" --router-pid-file "$log_directory/router.pid" --node-data-dir "$data_directory" \
   --log-file "$log_directory/node.log" --log-file "$log_directory/router.log" --node-metrics "${NODE_METRICS_ADDRESS:-}" \

@@ -26,7 +26,7 @@ const (
 
 // MachineMonitor answers HTTP requests with samples of its machine, for a benchmark on another one. Each address and path is optional.
 type MachineMonitor struct {
-	// NodePIDPath and RouterPIDPath name files with a process ID. They are read for each sample, so that
+	// NodePIDPath and RouterPIDPath name files with one process ID on each line. They are read for each sample, so that
 	// a restart is followed. A path without such a file means that there is no process.
 	NodePIDPath, RouterPIDPath string
 	// ProbeDirectory is on the disk whose syncs are timed.
@@ -45,13 +45,14 @@ type MachineMonitor struct {
 	peerRoundTrips []time.Duration
 }
 
-func readPIDFile(path string) []int {
-	text, readErr := os.ReadFile(path)
-	pid, parseErr := strconv.Atoi(strings.TrimSpace(string(text)))
-	if readErr != nil || parseErr != nil {
-		return nil
+func readPIDFile(path string) (pids []int) {
+	text, _ := os.ReadFile(path) // Without the file, there is no process.
+	for field := range strings.FieldsSeq(string(text)) {
+		if pid, err := strconv.Atoi(field); err == nil {
+			pids = append(pids, pid)
+		}
 	}
-	return []int{pid}
+	return pids
 }
 
 func (m *MachineMonitor) takeSample(ctx context.Context) (*machineSample, error) {
