@@ -162,7 +162,7 @@ func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, ru
 	flags.BoolVar(&f.overrides.OmitsStalls, "no-stalls", false, "run the profile uneven without slow machines, as its baseline")
 	flags.StringVar(&f.config.CorpusPath, "corpus", "", "NDJSON `FILE` with org, id, title and body, in place of synthetic text")
 	flags.BoolVar(&f.config.EnableProfiling, "pprof", false, "print the address at which each process serves pprof")
-	flags.StringArrayVar(&f.config.NodeArguments, "node-flag", nil, "extra `FLAG` for every node, such as --node-flag=--result-cache-mib=0 (repeatable)")
+	flags.StringArrayVar(&f.config.NodeArguments, "node-flag", nil, "extra `FLAG` for every node, such as --node-flag=--log-retention-mib=64 (repeatable)")
 	flags.BoolVar(&output.usesJSON, "json", false, "print the result as JSON")
 	flags.StringVar(&f.jsonPath, "json-file", "", "also write the result as JSON to `FILE`")
 	flags.IntVar(&f.overrides.DocumentCount, "documents", 0, "number of synthetic documents (default the profile's)")

@@ -53,8 +53,8 @@ func newBenchLatenciesCommand() *cobra.Command {
 		Use:   "latencies",
 		Short: "Tabulate query latency and CPU time by organization size, searcher and query shape",
 		Long: `Start a cluster, load a corpus, cut over to a second generation and run the live load. Then measure
-each cell of the table with two closed-loop clients, on the otherwise idle cluster and without the
-result cache. --documents is the size of the largest organization. Each further one has a tenth of
+each cell of the table with two closed-loop clients, on the otherwise idle cluster.
+--documents is the size of the largest organization. Each further one has a tenth of
 the documents of the one before, down to 100 or fewer.`,
 	}
 	var f benchFlags

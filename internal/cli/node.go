@@ -10,7 +10,6 @@ import (
 
 	"github.com/genswitch/genswitch/internal/node"
 	"github.com/genswitch/genswitch/internal/node/replica"
-	"github.com/genswitch/genswitch/internal/node/replica/query"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -18,7 +17,7 @@ func newNodeCommand() *cobra.Command {
 	var advertise addressFlag
 	var dataDirectory, markDirectory, zone string
 	var logRetentionMiB, snapshotMiBPerSecond int
-	var resultCacheMiB, tableDocumentCount uint32
+	var tableDocumentCount uint32
 	var auditInterval time.Duration
 	var backupRootURLs []string
 	command := &cobra.Command{
@@ -72,7 +71,6 @@ func newNodeCommand() *cobra.Command {
 
 					SnapshotBytesPerSecond: int64(snapshotMiBPerSecond) << 20,
 					LogRetentionBytes:      int64(logRetentionMiB) << 20,
-					ResultCacheBytes:       uint64(resultCacheMiB) << 20,
 					MinTableDocumentCount:  int64(tableDocumentCount),
 				})
 			})
@@ -83,7 +81,6 @@ func newNodeCommand() *cobra.Command {
 	command.Flags().StringVar(&markDirectory, "mark-dir", "", "volatile `DIR` for the mark that detects an old disk (default under /dev/shm)")
 	command.Flags().Var(&advertise, "advertise", "address that peers dial (default --listen)")
 	command.Flags().IntVar(&logRetentionMiB, "log-retention-mib", 0, "size of the write-ahead log above which it is truncated (default 512)")
-	command.Flags().Uint32Var(&resultCacheMiB, "result-cache-mib", query.DefaultCacheBytes>>20, "size of the cache of search responses; 0 disables it")
 	command.Flags().Uint32Var(&tableDocumentCount, "table-documents", 0, "for tests: the number of documents from which an organization gets a table of statistics")
 	command.Flags().Lookup("table-documents").Hidden = true
 	command.Flags().StringVar(&zone, "zone", "", "`NAME` of the node's failure domain; the replicas of a partition go to different ones")

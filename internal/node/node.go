@@ -46,8 +46,6 @@ type Config struct {
 	// LogRetentionBytes is the size above which the write-ahead log is truncated. 0 means
 	// changelog's default.
 	LogRetentionBytes int64
-	// ResultCacheBytes bounds the cache of search responses. 0 disables it.
-	ResultCacheBytes uint64
 	// MinTableDocumentCount is that of replica.Config.
 	MinTableDocumentCount int64
 	// SnapshotBytesPerSecond limits what the node sends to new replicas. 0 means changelog's default.

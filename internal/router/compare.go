@@ -119,8 +119,7 @@ func parseComparedQueries(queries []api.ComparedQuery) ([]*pb.SearchRequest, err
 			converted := apierror.Convert(err)
 			return nil, apierror.New(converted.Code, "queries[%d]: %s", i, converted.Detail)
 		}
-		// A recent query is cached in one generation only, which would distort the latencies.
-		request.BypassCache, request.Limit = true, max(request.Limit, compare.HitCount)
+		request.Limit = max(request.Limit, compare.HitCount)
 		requests[i] = request
 	}
 	return requests, nil

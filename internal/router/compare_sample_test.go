@@ -45,7 +45,7 @@ func TestComparisonRepeatsEveryFieldOfSampledSearch(t *testing.T) {
 		requests, err := parseComparedQueries(f.server.sampler.sample.ListQueries(time.Now()))
 		require.NoError(t, err, fields)
 		require.Len(t, requests, 1)
-		expected.BypassCache, expected.AttributeScope = true, nil
+		expected.AttributeScope = nil
 		require.True(t, expected.EqualVT(requests[0]), "%v\n%v", expected, requests[0])
 	}
 }

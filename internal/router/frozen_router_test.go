@@ -98,7 +98,7 @@ func TestFrozenRouterRefusesRevokedToken(t *testing.T) {
 		frozen.token = leakedSearch.Token
 		frozen.expectProblem("POST /v1/orgs/"+org+"/user-tokens", strings.NewReader(`{"user": "ann"}`), http.StatusUnauthorized, "is revoked")
 
-		// This fills the result cache.
+		// The same search has just succeeded with a valid token.
 		_, err = validClient.Search(t.Context(), org, client.SearchRequest{Query: "ticket", User: "ann"})
 		require.NoError(t, err)
 		frozen.expectProblem("POST /v1/orgs/"+org+"/search", strings.NewReader(`{"query": "ticket", "user": "ann"}`), http.StatusUnauthorized, "is revoked")

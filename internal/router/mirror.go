@@ -62,7 +62,7 @@ func (m *mirror) repeatQueries(ctx context.Context) {
 		}
 		request := query.request
 		// Texts are shared by all generations, so they need no warming.
-		request.GenerationName, request.BypassCache, request.Snippets = standbyNames[turn%len(standbyNames)], true, false
+		request.GenerationName, request.Snippets = standbyNames[turn%len(standbyNames)], false
 		request.Limit = min(request.Limit, defaultSearchLimit)
 		searchContext, cancel := context.WithTimeout(ctx, requestTimeout)
 		if _, err := m.searcher.RunSearch(searchContext, request); err != nil {

@@ -32,7 +32,7 @@ func TestMirrorRepeatsFewQueriesOnReadyStandby(t *testing.T) {
 			t.Errorf("%d queries were mirrored, expected at most %.1f", len(mirrored), limit)
 		}
 		for _, request := range mirrored {
-			if request.GenerationName != "g2" || request.Query != "vpn" || request.Limit != defaultSearchLimit || !request.BypassCache {
+			if request.GenerationName != "g2" || request.Query != "vpn" || request.Limit != defaultSearchLimit {
 				t.Errorf("mirrored request is %v", request)
 			}
 		}

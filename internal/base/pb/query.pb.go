@@ -288,8 +288,6 @@ type SearchRequest struct {
 	// If set, scores use these and not the partition's own.
 	Statistics *Statistics  `protobuf:"bytes,13,opt,name=statistics,proto3" json:"statistics,omitempty"`
 	After      *SearchAfter `protobuf:"bytes,14,opt,name=after,proto3" json:"after,omitempty"`
-	// Neither read nor fill the result cache.
-	BypassCache bool `protobuf:"varint,15,opt,name=bypass_cache,json=bypassCache,proto3" json:"bypass_cache,omitempty"`
 	// If unset, hits are ordered by score.
 	Sort       *Sort `protobuf:"bytes,16,opt,name=sort,proto3" json:"sort,omitempty"`
 	CountTotal bool  `protobuf:"varint,17,opt,name=count_total,json=countTotal,proto3" json:"count_total,omitempty"`
@@ -472,13 +470,6 @@ func (x *SearchRequest) GetAfter() *SearchAfter {
 		return x.After
 	}
 	return nil
-}
-
-func (x *SearchRequest) GetBypassCache() bool {
-	if x != nil {
-		return x.BypassCache
-	}
-	return false
 }
 
 func (x *SearchRequest) GetSort() *Sort {
@@ -2237,7 +2228,7 @@ const file_query_proto_rawDesc = "" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x1e\n" +
 	"\n" +
 	"descending\x18\x02 \x01(\bR\n" +
-	"descending\"\xfb\b\n" +
+	"descending\"\xde\b\n" +
 	"\rSearchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
@@ -2259,8 +2250,7 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"statistics\x18\r \x01(\v2\x18.genswitch.v1.StatisticsR\n" +
 	"statistics\x12/\n" +
-	"\x05after\x18\x0e \x01(\v2\x19.genswitch.v1.SearchAfterR\x05after\x12!\n" +
-	"\fbypass_cache\x18\x0f \x01(\bR\vbypassCache\x12&\n" +
+	"\x05after\x18\x0e \x01(\v2\x19.genswitch.v1.SearchAfterR\x05after\x12&\n" +
 	"\x04sort\x18\x10 \x01(\v2\x12.genswitch.v1.SortR\x04sort\x12\x1f\n" +
 	"\vcount_total\x18\x11 \x01(\bR\n" +
 	"countTotal\x12,\n" +
@@ -2279,7 +2269,7 @@ const file_query_proto_rawDesc = "" +
 	"\x12max_sampled_groups\x18u \x01(\rR\x10maxSampledGroups\x12#\n" +
 	"\rquery_version\x18| \x01(\rR\fqueryVersion\x12\x1f\n" +
 	"\vlists_terms\x18\x18 \x01(\bR\n" +
-	"listsTerms\"\xc3\x01\n" +
+	"listsTermsJ\x04\b\x0f\x10\x10\"\xc3\x01\n" +
 	"\rTextReference\x12#\n" +
 	"\rdocument_hash\x18\x01 \x01(\x06R\fdocumentHash\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +

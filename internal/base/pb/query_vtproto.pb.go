@@ -129,7 +129,6 @@ func (m *SearchRequest) CloneVT() *SearchRequest {
 	r.IsHedge = m.IsHedge
 	r.Statistics = m.Statistics.CloneVT()
 	r.After = m.After.CloneVT()
-	r.BypassCache = m.BypassCache
 	r.Sort = m.Sort.CloneVT()
 	r.CountTotal = m.CountTotal
 	r.MinMatchingWords = m.MinMatchingWords
@@ -898,9 +897,6 @@ func (this *SearchRequest) EqualVT(that *SearchRequest) bool {
 		return false
 	}
 	if !this.After.EqualVT(that.After) {
-		return false
-	}
-	if this.BypassCache != that.BypassCache {
 		return false
 	}
 	if !this.Sort.EqualVT(that.Sort) {
@@ -2279,16 +2275,6 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x82
-	}
-	if m.BypassCache {
-		i--
-		if m.BypassCache {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x78
 	}
 	if m.After != nil {
 		size, err := m.After.MarshalToSizedBufferVT(dAtA[:i])
@@ -4107,9 +4093,6 @@ func (m *SearchRequest) SizeVT() (n int) {
 		l = m.After.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.BypassCache {
-		n += 2
-	}
 	if m.Sort != nil {
 		l = m.Sort.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5848,26 +5831,6 @@ func (m *SearchRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BypassCache", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.BypassCache = bool(v != 0)
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sort", wireType)

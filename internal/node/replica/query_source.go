@@ -15,7 +15,7 @@ import (
 // NewQueryServer returns the server of searches on the service's replicas.
 func (s *Service) NewQueryServer(metrics *query.Metrics, isRecovering func() bool) *query.Server {
 	return query.NewServer(query.Config{
-		Source: s, Store: s.store, CacheBytes: s.config.ResultCacheBytes, Metrics: metrics, RecordWait: s.config.Pressure.RecordSearch,
+		Source: s, Store: s.store, Metrics: metrics, RecordWait: s.config.Pressure.RecordSearch,
 		Limiter: s.readService.readLimiter, IsRecovering: isRecovering, IsPaging: s.config.Pressure.IsPaging,
 	})
 }

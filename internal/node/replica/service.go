@@ -64,8 +64,6 @@ type Config struct {
 	// OnFatalError reports a failure after which the node must stop. It must not block.
 	OnFatalError func(error)
 	Logger       *slog.Logger
-	// ResultCacheBytes bounds the cache of search responses. 0 disables it.
-	ResultCacheBytes uint64
 	// MinTableDocumentCount is statistics.Partition.MinDocumentCount, or 0 for its default.
 	MinTableDocumentCount int64
 }

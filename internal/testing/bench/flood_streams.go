@@ -25,7 +25,7 @@ const (
 	floodDocumentCount = 8192
 	// textPoolSize is a prime above any batch, so that every edit changes its document's text.
 	textPoolSize = 4099
-	// queryPoolSize exceeds what the nodes' result caches hold.
+	// queryPoolSize keeps the queries from sharing their terms.
 	queryPoolSize = 1 << 15
 
 	shortDocumentBytes = 300

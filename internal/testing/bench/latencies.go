@@ -62,11 +62,9 @@ type LatencyResult struct {
 
 // RunLatencies measures each shape of query for each kind of searcher in organizations of every order
 // of magnitude, from Profile.DocumentCount down. The live load runs first, and leaves the index with
-// deletes and small segments. Only its answers are checked: the cells are measured after it, without
-// the result cache.
+// deletes and small segments. Only its answers are checked: the cells are measured after it.
 func RunLatencies(ctx context.Context, config Config, cellQueryCount int) (*LatencyResult, error) {
 	result := new(LatencyResult)
-	config.NodeArguments = append(slices.Clone(config.NodeArguments), "--result-cache-mib=0")
 	if profile := &config.Profile; config.CorpusPath == "" {
 		config.orgDocumentCounts = []int{profile.DocumentCount}
 		for count := profile.DocumentCount; count > smallOrgDocumentCount; count /= orgSizeFactor {

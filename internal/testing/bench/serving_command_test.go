@@ -15,11 +15,11 @@ func runServingBenchmark(t *testing.T, arguments string, result any) {
 	runForJSON(t, arguments+" --cores=2 --warm-up=200ms --serve=2s", result)
 }
 
-func TestQueryBenchmarkChecksAnswersWithoutResultCache(t *testing.T) {
+func TestQueryBenchmarkChecksAnswers(t *testing.T) {
 	testcluster.MarkLongTest(t)
 	testcluster.RunInParallel(t)
 	var result bench.QueryResult
-	runServingBenchmark(t, "queries --steps=1 --rate=50 --node-flag=--result-cache-mib=0", &result)
+	runServingBenchmark(t, "queries --steps=1 --rate=50 --node-flag=--log-retention-mib=64", &result)
 	if len(result.Steps) != 1 || result.Steps[0].OfferedRate != 50 || result.MeanHitCount <= 0 {
 		t.Errorf("steps %+v with %.2f hits, expected one step of 50 queries a second, and hits", result.Steps, result.MeanHitCount)
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/node"
-	"github.com/genswitch/genswitch/internal/node/replica/query"
 	"github.com/genswitch/genswitch/internal/testing/simulator"
 )
 
@@ -59,7 +58,7 @@ func startSimulatedCluster(ctx context.Context, s Schedule, layout clusterLayout
 	started, err := simulator.StartCluster(ctx, simulator.Config{
 		Directory: layout.directory, NodeCount: s.NodeCount, SpareNodeCount: 1, StartsAtPreviousVersion: s.hasKind(finalizationKindName),
 		Node: node.Config{
-			LogRetentionBytes: int64(layout.logRetentionMiB) << 20, AuditInterval: layout.auditInterval, ResultCacheBytes: query.DefaultCacheBytes,
+			LogRetentionBytes: int64(layout.logRetentionMiB) << 20, AuditInterval: layout.auditInterval,
 			MinTableDocumentCount: int64(layout.tableDocumentCount),
 		},
 		Layout: node.InitializeConfig{

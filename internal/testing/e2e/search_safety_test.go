@@ -78,7 +78,6 @@ func TestDamagedHitIDIsNeverReturned(t *testing.T) {
 		_, err = file.WriteAt([]byte(formatID(3)), int64(offset))
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
-		// No earlier search had this limit, so the result cache cannot answer.
 		request := client.SearchRequest{Query: commonTerm, User: readerUser, Limit: 97, Generation: newGeneration}
 		org.requireHits(org.buildReference(newGeneration), request, org.searchUntilFresh(api, request).Hits, request.Limit)
 	})

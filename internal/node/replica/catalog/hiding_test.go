@@ -90,7 +90,7 @@ func TestClosedRegistersAndAwaitingDocumentsGrantNoAccess(t *testing.T) {
 			applyOperation(writer, documents, writer.DrawRepairOperation(random, org, 6))
 			compareWithStore(t, writer, documents, documents, keyspace.Key{}, reasonCounts)
 			if view := documents.GetView(org); view.ComputeDigests() != previous.ComputeDigests() {
-				require.Greater(t, view.Revision, previous.Revision, "the revision is the key of cached answers")
+				require.Greater(t, view.Revision, previous.Revision)
 			}
 		}
 		loaded, err := catalog.Load(writer.Reader, writer.State)

@@ -13,7 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
 
-// getRecencyTime returns the end of the current day in UTC, so that scores and cached answers last for a day.
+// getRecencyTime returns the end of the current day in UTC, so that scores last for a day.
 func getRecencyTime(now time.Time) int64 {
 	const secondsPerDay = 24 * 60 * 60
 	return (now.Unix()/secondsPerDay + 1) * secondsPerDay

@@ -28,7 +28,7 @@ func (w *worker) scoreHome(index int, request *pb.ScoreRequest, limits rankLimit
 	if err != nil {
 		return nil, err
 	}
-	answer, err := w.scorePartition(v, w.encodeForCache(scoreCall, &pb.ScoreRequest{Search: w.request}), principals, limits)
+	answer, err := w.scorePartition(v, principals, limits)
 	if answer.Principals, w.statistics = principals, answer.Statistics; request.CopyTimestamp != 0 {
 		answer.MembershipChanges = v.replica.ListMembershipChanges(org, keyspace.Timestamp(request.CopyTimestamp), maxMembershipChanges)
 	}

@@ -21,27 +21,21 @@ import (
 // filterExpansion is the memory of a parsed filter of short values, in multiples of its text.
 const filterExpansion = 48
 
-// collectStatistics takes the value of cacheKey.request.
-func (w *worker) collectStatistics(v *view, request *pb.StatisticsRequest, encodedRequest string, limits rankLimits) (*pb.PartitionStatistics, error) {
+func (w *worker) collectStatistics(v *view, request *pb.StatisticsRequest, limits rankLimits) (*pb.PartitionStatistics, error) {
 	answer, candidates := &pb.PartitionStatistics{}, request.Candidates
 	w.limitAttributeNames(v, request.Principals, limits.maxWriteTimestamp)
 	if v.generation != nil && w.request.Statistics == nil && candidates == nil {
-		err := w.fillCached(v.buildCacheKey(encodedRequest, limits), v, answer, func() error {
-			lookup, err := w.startLookup(v)
-			if err != nil {
-				return err
-			}
-			statistics, err := w.findStatistics(v, lookup)
-			if err == nil {
-				// Only the next round reports awaiting documents and invalid conditions, and that must not depend on unreadable words.
-				answer.Statistics, answer.HasNoMatch = w.statistics, !search.CanMatch(w.query.Plan, statistics) && v.Catalog.GetAwaitingCount() == 0 &&
-					!v.mayHaveDocumentID(w.request.Org, w.query) && !parser.MayHaveCondition(w.request)
-			}
-			return err
-		})
+		lookup, err := w.startLookup(v)
 		if err != nil {
-			return nil, err
+			return nil, v.reportIndexError(w.request.Org, err)
 		}
+		statistics, err := w.findStatistics(v, lookup)
+		if err != nil {
+			return nil, v.reportIndexError(w.request.Org, err)
+		}
+		// Only the next round reports awaiting documents and invalid conditions, and that must not depend on unreadable words.
+		answer.Statistics, answer.HasNoMatch = w.statistics, !search.CanMatch(w.query.Plan, statistics) && v.Catalog.GetAwaitingCount() == 0 &&
+			!v.mayHaveDocumentID(w.request.Org, w.query) && !parser.MayHaveCondition(w.request)
 	}
 	if answer.Range = v.Keys.Encode(); v.generation == nil {
 		return answer, nil

@@ -23,7 +23,6 @@ const (
 
 // scorePartitions sets answers, which is parallel to c.views.
 func (c *call) scorePartitions(request *pb.ScoreRequest, answers []*pb.SearchResponse) error {
-	encoded := c.encodeForCache(scoreCall, &pb.ScoreRequest{Search: c.request, Principals: request.Principals})
 	threshold := pageThreshold{limit: int(c.request.Limit), minScore: request.GetMinScore()}
 	var scoredCount atomic.Int64
 	return c.runTasks(func(w *worker, i int) (err error) {
@@ -31,7 +30,7 @@ func (c *call) scorePartitions(request *pb.ScoreRequest, answers []*pb.SearchRes
 		var answer *pb.SearchResponse
 		if request.Principals == nil || request.IsGuess && v.isHome(c.request.Org) {
 			answer, err = w.scoreHome(i, request, limits)
-		} else if answer, err = w.scorePartition(v, encoded, request.Principals, limits); err == nil && c.reads[i].MinTimestamp == 0 && v.isHome(c.request.Org) {
+		} else if answer, err = w.scorePartition(v, request.Principals, limits); err == nil && c.reads[i].MinTimestamp == 0 && v.isHome(c.request.Org) {
 			var current *pb.Principals
 			current, err = w.resolvePrincipals(v.Catalog, c.request.User)
 			answer.MembershipTimestamp = new(current.GetMembershipTimestamp())
@@ -50,14 +49,11 @@ func (c *call) scorePartitions(request *pb.ScoreRequest, answers []*pb.SearchRes
 	})
 }
 
-// scorePartition takes the value of cacheKey.request, which must determine principals.
-func (w *worker) scorePartition(v *view, encodedRequest string, principals *pb.Principals, limits rankLimits) (*pb.SearchResponse, error) {
+func (w *worker) scorePartition(v *view, principals *pb.Principals, limits rankLimits) (*pb.SearchResponse, error) {
 	answer := &pb.SearchResponse{}
-	err := w.fillCached(v.buildCacheKey(encodedRequest, limits), v, answer, func() error {
-		return w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(principals) }, limits, answer)
-	})
+	err := w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(principals) }, limits, answer)
 	answer.GenerationUuid, answer.CatalogId, answer.Timestamp = v.generation.GetSettings().Uuid, w.catalogIDOffset+v.CatalogNumber, uint64(v.Clock)
-	return answer, err
+	return answer, v.reportIndexError(w.request.Org, err)
 }
 
 // addEarlyTexts sets the texts of the hits that are probably on the page.
