@@ -12,19 +12,13 @@ const minRejectedCount, listedDocumentsPerRejection = 256, 48
 // documentFilter applies the filters of Options.
 type documentFilter struct {
 	options                      Options
-	timestamps                   []uint64
 	ordinals                     []Ordinal
+	verdicts                     []bool
 	acceptedCount, rejectedCount int
 }
 
 func (f *documentFilter) reset(options Options) {
-	*f = documentFilter{options: options, timestamps: f.timestamps, ordinals: f.ordinals}
-}
-
-func (f *documentFilter) prefetchOrdinals() {
-	if f.options.Prefetch != nil {
-		f.options.Prefetch(f.ordinals)
-	}
+	*f = documentFilter{options: options, ordinals: f.ordinals, verdicts: f.verdicts}
 }
 
 // listCandidatesIfDue calls listCandidates once the rejected documents have cost as much as that does.
@@ -54,29 +48,6 @@ func (s *planner) selectCandidates(documents []pendingDocument) []pendingDocumen
 	})
 }
 
-func (f *documentFilter) removeRejected(source *snapshot, documents []uint32) []uint32 {
-	if f.options.Accept == nil {
-		return documents
-	}
-	f.ordinals = f.ordinals[:0]
-	for _, document := range documents {
-		f.ordinals = append(f.ordinals, source.ordinals[document])
-	}
-	f.prefetchOrdinals()
-	// In a loop of their own, the cache misses overlap.
-	f.timestamps = extendSlice(f.timestamps, len(documents))
-	for i, document := range documents {
-		f.timestamps[i] = source.segment.GetTextTimestamp(int(document))
-	}
-	accepted := documents[:0]
-	for i, document := range documents {
-		if f.options.Accept(source.ordinals[document], f.timestamps[i]) {
-			accepted = append(accepted, document)
-		}
-	}
-	return accepted
-}
-
 func (f *documentFilter) isAccepted(source *snapshot, document uint32) bool {
 	return f.options.Accept == nil || f.options.Accept(source.ordinals[document], source.segment.GetTextTimestamp(int(document)))
 }
@@ -86,27 +57,58 @@ func (f *documentFilter) isSelective() bool {
 	return f.acceptedCount < minAcceptedPerRejected*(f.rejectedCount+1)
 }
 
-// selectAccepted removes the documents that are dead or that Options.Accept rejects.
-func (f *documentFilter) selectAccepted(documents []*evaluation) []*evaluation {
-	documents = slices.DeleteFunc(documents, func(next *evaluation) bool {
-		return !f.isCandidate(next.source, next.document) || !next.source.isLive(next.document)
-	})
-	if f.options.Accept == nil {
-		return documents
-	}
-	f.timestamps, f.ordinals = f.timestamps[:0], f.ordinals[:0]
-	for _, next := range documents {
-		f.timestamps = append(f.timestamps, next.source.segment.GetTextTimestamp(int(next.document)))
-		f.ordinals = append(f.ordinals, next.source.ordinals[next.document])
-	}
-	f.prefetchOrdinals()
-	accepted := documents[:0]
+// estimateProposalCount returns the number of documents of which Options.Accept probably accepts acceptedCount.
+func (f *documentFilter) estimateProposalCount(acceptedCount int) int {
+	return acceptedCount * (f.acceptedCount + f.rejectedCount + 1) / (f.acceptedCount + 1)
+}
+
+// checkDocuments reports for each of documents whether it is live and Options.Accept accepts it. The result is valid until the next call.
+// Each read has a loop of its own, in which the cache misses overlap.
+func (f *documentFilter) checkDocuments(view *View, documents []pendingDocument) []bool {
+	f.verdicts, f.ordinals = extendSlice(f.verdicts[:0], len(documents)), extendSlice(f.ordinals[:0], len(documents))
 	for i, next := range documents {
-		if f.options.Accept(f.ordinals[i], f.timestamps[i]) {
-			accepted = append(accepted, next)
+		f.ordinals[i] = view.segments[next.sourceIndex].ordinals[next.document]
+	}
+	for i, next := range documents {
+		f.verdicts[i] = view.segments[next.sourceIndex].isLive(next.document)
+	}
+	for i := 0; i < len(documents) && f.options.Candidates != nil; i++ {
+		f.verdicts[i] = f.verdicts[i] && f.options.Candidates.Test(uint(f.ordinals[i]))
+	}
+	if f.options.Accept == nil {
+		return f.verdicts
+	}
+	count := 0
+	for i, next := range documents {
+		if f.verdicts[i] {
+			f.ordinals[count], count = f.ordinals[i], count+1
+			view.sources[next.sourceIndex].PrefetchTextTimestamp(next.document)
 		}
 	}
-	f.acceptedCount += len(accepted)
-	f.rejectedCount += len(documents) - len(accepted)
-	return accepted
+	if f.options.Prefetch != nil {
+		f.options.Prefetch(f.ordinals[:count])
+	}
+	ordinals := f.ordinals
+	for i, next := range documents {
+		if !f.verdicts[i] {
+			continue
+		} else if f.verdicts[i] = f.options.Accept(ordinals[0], view.sources[next.sourceIndex].GetTextTimestamp(int(next.document))); f.verdicts[i] {
+			f.acceptedCount++
+		} else {
+			f.rejectedCount++
+		}
+		ordinals = ordinals[1:]
+	}
+	return f.verdicts
+}
+
+// retainFlagged removes the elements of values whose element of flags is false.
+func retainFlagged[T any](values []T, flags []bool) []T {
+	kept := values[:0]
+	for i, value := range values {
+		if flags[i] {
+			kept = append(kept, value)
+		}
+	}
+	return kept
 }

@@ -5,16 +5,18 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/grant"
-	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
 const (
-	// minMaskedDocuments is the size below which a segment gets no mask.
-	minMaskedDocuments = 64
+	// A segment gets no mask if it has fewer than minMaskedDocuments, or than one in maskedShare of the view's. So the merges of
+	// recent edits do not make searches translate the sets again.
+	minMaskedDocuments, maskedShare = 64, 1024
 	// A segment's mask costs as much as rejecting documentsPerMask documents later, and one more for each set.
 	documentsPerMask = 4
 	// Beyond maxCachedSets, the sets are seldom in the CPU cache, and each costs documentsPerColdSet more.
 	maxCachedSets, documentsPerColdSet = 32, 7
+	// ordinalsPerRejection single ordinals are added to the masks for the cost of rejecting one document.
+	ordinalsPerRejection = 8
 	// One search translates sets for maxTranslatedDocuments at most. The next search continues.
 	maxTranslatedDocuments = 1 << 22
 	// postingsPerListedDocument is the number of postings that can be searched for the cost of
@@ -35,16 +37,15 @@ type maskBuilder struct {
 	// locations are the sorted current ones of grants.Ordinals, if isLocated.
 	locations  []packedLocation
 	isLocated  bool
-	listed     []uint32          // of all segments
-	translated [][]translatedSet // parallel to grants.Sets, once a mask has been built
-	words      []uint64          // of all masks
+	listed     []uint32  // of all segments
+	masks      viewMasks // valid if hasMasks
+	hasMasks   bool
+	translated []*translatedSet // a buffer
 	translator setTranslator
 }
 
 func (b *maskBuilder) reset(source grant.Source) {
-	clear(b.translated)
-	*b = maskBuilder{source: source, translated: b.translated[:0], locations: b.locations[:0], listed: b.listed[:0], words: b.words[:0], translator: b.translator}
-	b.translator.work = 0
+	b.source, b.grants, b.locations, b.isLocated, b.listed, b.hasMasks, b.translator.work = source, nil, b.locations[:0], false, b.listed[:0], false, 0
 }
 
 func (b *maskBuilder) getGrants() *grant.Snapshot {
@@ -121,54 +122,51 @@ func (b *maskBuilder) listsAll(postingCount int) bool {
 // estimateMaskCost returns the number of documents that can be rejected for the cost of one segment's mask.
 func (b *maskBuilder) estimateMaskCost(view *View) int {
 	setCount := len(b.grants.Sets)
-	return documentsPerMask + setCount + documentsPerColdSet*max(setCount-maxCachedSets, 0) + len(b.grants.Ordinals)/len(view.segments)
+	return documentsPerMask + setCount + documentsPerColdSet*max(setCount-maxCachedSets, 0) + len(b.grants.Ordinals)/(ordinalsPerRejection*len(view.segments))
 }
 
-// prefetchRuns starts loading what the mask of source needs, so that the cache misses of all sets overlap.
-func (b *maskBuilder) prefetchRuns(source *snapshot) {
-	for _, bySlot := range b.translated[:min(len(b.translated), maxCachedSets)] {
-		if int(source.slot) < len(bySlot) {
-			segment.Prefetch(bySlot[source.slot].runs)
+func (v *View) isMasked(source *snapshot) bool {
+	return uint64(source.documentCount) >= max(minMaskedDocuments, v.counts.Documents/maskedShare)
+}
+
+// buildMasks sets b.masks for all segments at once, which reads each set in one sequential pass. It sets b.grants to nil if that takes too long.
+func (b *maskBuilder) buildMasks(view *View) {
+	b.translated = view.grants.appendSets(b.translated[:0], b.grants)
+	defer clear(b.translated)
+	for _, translated := range b.translated[:min(len(b.translated), maxCachedSets)] {
+		translated.prefetch()
+	}
+	b.masks.reset(view)
+	b.masks.addOrdinals(b.grants.Ordinals, view)
+	for i, translated := range b.translated {
+		if set := &b.grants.Sets[i]; translated.recentCount < len(set.Recent) || !translated.addTo(&b.masks) {
+			if b.translator.work >= maxTranslatedDocuments {
+				b.grants = nil
+				return
+			}
+			translated = b.translator.translateSet(set, view, translated)
+			view.grants.storeSet(b.grants.Version, set.Principal, translated)
+			translated.addTo(&b.masks)
 		}
 	}
+	b.hasMasks = true
 }
 
 // buildMask returns the mask of a segment, or nil if there is none or it costs more than rejecting documentCount documents.
 func (b *maskBuilder) buildMask(view *View, sourceIndex uint32, documentCount int) documentSet {
 	source := &view.segments[sourceIndex]
-	if documentCount < documentsPerMask || len(source.ordinals) < minMaskedDocuments || b.getGrants() == nil ||
-		documentCount < b.estimateMaskCost(view) {
+	if !view.isMasked(source) {
 		return nil
 	}
-	start := len(b.words)
-	b.words = append(b.words, make([]uint64, (len(source.ordinals)+63)/64)...)
-	mask := documentSet(b.words[start:])
-	if len(b.translated) < len(b.grants.Sets) {
-		b.translated = view.grants.appendSets(b.translated, b.grants)
-		for _, bySlot := range b.translated[:min(len(b.translated), maxCachedSets)] {
-			segment.Prefetch(bySlot)
-		}
+	if !b.hasMasks && documentCount >= documentsPerMask && b.getGrants() != nil && documentCount >= b.estimateMaskCost(view) {
+		b.buildMasks(view)
 	}
-	b.prefetchRuns(source)
-	for i := range b.grants.Sets {
-		set, bySlot := &b.grants.Sets[i], b.translated[i]
-		if int(source.slot) >= len(bySlot) || bySlot[source.slot].id != source.id || int(bySlot[source.slot].recentCount) < len(set.Recent) {
-			if b.translator.work >= maxTranslatedDocuments {
-				b.words, b.grants = b.words[:start], nil
-				return nil
-			}
-			bySlot = extendSlice(slices.Clone(bySlot), int(source.slot)+1)
-			bySlot[source.slot], b.translated[i] = b.translator.translateSet(set, view, source, bySlot[source.slot]), bySlot
-			view.grants.storeSets(b.grants.Version, set.Principal, bySlot)
-		}
-		addRuns(mask, bySlot[source.slot].runs)
+	if !b.hasMasks {
+		return nil
 	}
-	for _, location := range b.findLocations(view, source) {
-		mask.AddBit(location.getDocument())
-	}
+	mask := b.masks.getMask(source.slot)
 	changed, isValid := source.listChanged()
 	if !isValid {
-		b.words = b.words[:start]
 		return nil
 	}
 	for _, document := range changed {
@@ -245,18 +243,7 @@ func (s *planner) isPlausible(document uint32) bool {
 	return (mask == nil || mask.GetBit(document) != 0) && s.filter.isCandidate(s.source, document)
 }
 
-// selectPlausible removes the documents of s.source that are outside its mask, or outside Options.Candidates.
+// selectPlausible removes the documents of s.source that isPlausible rejects.
 func (s *planner) selectPlausible(documents []pendingDocument) []pendingDocument {
-	if s.filter.options.Candidates != nil && !s.isMaskNarrowed {
-		documents = s.selectCandidates(documents)
-	}
-	mask, count := s.getMask(len(documents)), 0
-	if mask == nil {
-		return documents
-	}
-	for _, next := range documents {
-		documents[count] = next
-		count += mask.GetBit(next.document)
-	}
-	return documents[:count]
+	return slices.DeleteFunc(documents, func(next pendingDocument) bool { return !s.isPlausible(next.document) })
 }

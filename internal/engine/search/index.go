@@ -58,6 +58,8 @@ type snapshot struct {
 	deadGranules segment.GranuleSet
 	slot         uint32 // index in Index.slots plus 1; 0 if the segment is not in the index
 	id           membershipID
+	// documentCount is len(ordinals), without a read of the membership.
+	documentCount uint32
 }
 
 func (s *snapshot) isLive(document uint32) bool {
@@ -82,7 +84,7 @@ type member struct {
 func newMember(s *segment.Segment, ordinals []Ordinal) *member {
 	shared := &membership{ordinals: ordinals, deleteNumbers: newDeleteNumbers(len(ordinals))}
 	totals := s.GetTotals()
-	return &member{snapshot: snapshot{membership: shared, segment: s}, live: totals, total: totals}
+	return &member{snapshot: snapshot{membership: shared, segment: s, documentCount: uint32(len(ordinals))}, live: totals, total: totals}
 }
 
 // deleteDocument marks a live document as dead.

@@ -62,11 +62,14 @@ func (s *matcher) matchSegment(acceptsEach bool) error {
 // removeRejected removes the documents of s.source that are dead or that Options.Accept rejects.
 func (s *matcher) removeRejected(documents documentSet) error {
 	s.removeImplausible(documents)
-	s.plausible = slices.AppendSeq(s.plausible[:0], documents.ListBits)
+	s.plausible = s.plausible[:0]
+	for document := range documents.ListBits {
+		s.plausible = append(s.plausible, pendingDocument{sourceIndex: s.sourceIndex, document: document})
+	}
 	clear(documents)
-	for batch := range slices.Chunk(s.plausible, 2*maxBatchSize) {
-		for _, document := range s.filter.removeRejected(s.source, batch) {
-			documents.AddBit(document)
+	for batch := range slices.Chunk(s.plausible, maxCheckedCount) {
+		for _, next := range retainFlagged(batch, s.filter.checkDocuments(s.lookup.view, batch)) {
+			documents.AddBit(next.document)
 		}
 		if err := s.lookup.AddWork(positionsPerSeek * len(batch)); err != nil {
 			return err

@@ -26,6 +26,7 @@ func packLocation(slot, document uint32) packedLocation {
 	return packedLocation(slot<<documentBits | document)
 }
 
+func (p packedLocation) getSlot() uint32     { return uint32(p) >> documentBits }
 func (p packedLocation) getDocument() uint32 { return uint32(p) % (1 << documentBits) }
 
 func (p packedLocations) loadPacked(ordinal Ordinal) packedLocation {
@@ -38,7 +39,7 @@ func (p packedLocations) loadPacked(ordinal Ordinal) packedLocation {
 // loadLocation returns the zero location for one that overflowed.
 func (p packedLocations) loadLocation(ordinal Ordinal) documentLocation {
 	if packed := p.loadPacked(ordinal); packed != overflowed {
-		return documentLocation{uint32(packed) >> documentBits, packed.getDocument()}
+		return documentLocation{packed.getSlot(), packed.getDocument()}
 	}
 	return documentLocation{}
 }
@@ -75,15 +76,21 @@ func (t *locationTable) setLocation(ordinal Ordinal, next documentLocation) {
 
 // deleteNumbers holds, for each document of a segment, 0 or its index in the delete list plus 1. An
 // element is written once, and a page is allocated at its first delete.
-type deleteNumbers []atomic.Pointer[[deletePageSize]atomic.Uint32]
+type deleteNumbers []deletePage
+
+type deletePage struct {
+	// deletedBits has the documents whose number is not 0, so that the others need no read of numbers.
+	deletedBits atomic.Uint64
+	numbers     atomic.Pointer[[deletePageSize]atomic.Uint32]
+}
 
 func newDeleteNumbers(documentCount int) deleteNumbers {
 	return make(deleteNumbers, (documentCount+deletePageSize-1)/deletePageSize)
 }
 
 func (n deleteNumbers) loadNumber(document uint32) uint32 {
-	if page := n[document/deletePageSize].Load(); page != nil {
-		return page[document%deletePageSize].Load()
+	if page := &n[document/deletePageSize]; page.deletedBits.Load()>>(document%deletePageSize)&1 != 0 {
+		return page.numbers.Load()[document%deletePageSize].Load()
 	}
 	return 0
 }
@@ -91,8 +98,9 @@ func (n deleteNumbers) loadNumber(document uint32) uint32 {
 // storeNumber must not run concurrently with itself.
 func (n deleteNumbers) storeNumber(document, number uint32) {
 	page := &n[document/deletePageSize]
-	if page.Load() == nil {
-		page.Store(new([deletePageSize]atomic.Uint32))
+	if page.numbers.Load() == nil {
+		page.numbers.Store(new([deletePageSize]atomic.Uint32))
 	}
-	page.Load()[document%deletePageSize].Store(number)
+	page.numbers.Load()[document%deletePageSize].Store(number)
+	page.deletedBits.Or(1 << (document % deletePageSize))
 }

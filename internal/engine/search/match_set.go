@@ -31,8 +31,8 @@ type matcher struct {
 	matches      matchSet
 	completed    completedSearch
 	selection    selection
-	batch        []uint32 // of visitCompleted
-	plausible    []uint32 // of removeRejected
+	batch        []uint32          // of visitCompleted
+	plausible    []pendingDocument // of removeRejected
 	phraseTokens []queryplan.Token
 	unbounded    []pendingDocument
 	undecided    []pendingDocument // of selectByFilter

@@ -2,6 +2,7 @@ package search
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/queryplan"
@@ -19,6 +20,8 @@ const (
 	// grown by consideredGrowth, and when there are maxPendingCount.
 	consideredGrowth = 2
 	maxPendingCount  = 1 << 14
+	// maxCheckedCount is the number of documents that the filter checks at a time.
+	maxCheckedCount = 256
 )
 
 // pendingDocument is a document that may enter the page.
@@ -33,7 +36,7 @@ type ranker struct {
 	prefixes *prefixScorer
 
 	// These are grouped by segment, and in the order of documents.
-	pending, band                        []pendingDocument
+	pending, band, scored                []pendingDocument
 	consideredCount, nextEvaluationCount int
 }
 
@@ -53,7 +56,7 @@ func (s *ranker) evaluateBands(isPartial bool) error {
 			// Each band reads all completions again.
 			bandSize = max(bandGrowth*bandGrowth*bandSize, 2*minPrefixBandSize)
 		}
-		minBound, threshold := selectBound(s.pending, bandSize), s.getMinTermScore()
+		minBound, threshold := selectBound(s.pending, s.filter.estimateProposalCount(bandSize)), s.getMinTermScore()
 		band, rest := s.band[:0], s.pending[:0]
 		if s.filter.options.Candidates != nil {
 			s.pending = s.selectCandidates(s.pending)
@@ -95,12 +98,31 @@ func (s *ranker) evaluateBand() error {
 			return err
 		}
 	}
-	for batch := range s.evaluator.listBatches(s.band) {
-		if err := s.evaluateBatch(batch); err != nil {
+	for documents := range slices.Chunk(s.band, maxCheckedCount) {
+		isChecked := s.filter.isSelective()
+		if documents = selectCompetitive(documents, s.getMinTermScore()); isChecked {
+			documents = retainFlagged(documents, s.filter.checkDocuments(s.lookup.view, documents))
+		}
+		for batch := range s.evaluator.listBatches(documents) {
+			if err := s.evaluateBatch(batch, isChecked); err != nil {
+				return err
+			}
+		}
+		if err := cmp.Or(s.filter.listCandidatesIfDue(s.lookup.view), s.lookup.PassCheckpoint()); err != nil {
 			return err
 		}
 	}
 	return s.lookup.CheckpointError
+}
+
+// selectCompetitive removes the documents whose bound is below minScore.
+func selectCompetitive(documents []pendingDocument, minScore float64) []pendingDocument {
+	var count uint64
+	for _, next := range documents {
+		documents[count] = next
+		count += ^math.Float64bits(next.bound-minScore) >> 63
+	}
+	return documents[:count]
 }
 
 // selectGroupLeaders removes the documents whose group has a better hit on this page, or one on an earlier page.
@@ -123,7 +145,8 @@ func (s *ranker) setTermBounds() {
 	}
 }
 
-func (s *ranker) evaluateBatch(batch []pendingDocument) error {
+// evaluateBatch offers the evaluator's batch to the collector. isChecked means that the filter has accepted it.
+func (s *ranker) evaluateBatch(batch []pendingDocument, isChecked bool) error {
 	e, threshold := &s.evaluator, s.collector.threshold
 	e.remaining = e.remaining[:0]
 	for i, next := range batch {
@@ -132,10 +155,6 @@ func (s *ranker) evaluateBatch(batch []pendingDocument) error {
 		}
 	}
 	s.setPrefixScores()
-	filtersFirst := s.filter.isSelective()
-	if filtersFirst {
-		e.remaining = s.filter.selectAccepted(e.remaining)
-	}
 	if err := e.selectByClauses(false); err != nil {
 		return err
 	}
@@ -151,8 +170,12 @@ func (s *ranker) evaluateBatch(batch []pendingDocument) error {
 		return next.hasTerm != e.expectsTerm ||
 			next.score < threshold
 	})
-	if !filtersFirst {
-		e.remaining = s.filter.selectAccepted(e.remaining)
+	if !isChecked {
+		s.scored = s.scored[:0]
+		for _, next := range e.remaining {
+			s.scored = append(s.scored, pendingDocument{next.sourceIndex, next.document, next.score})
+		}
+		e.remaining = retainFlagged(e.remaining, s.filter.checkDocuments(s.lookup.view, s.scored))
 	}
 	if err := e.selectByClauses(true); err != nil {
 		return err
@@ -163,9 +186,6 @@ func (s *ranker) evaluateBatch(batch []pendingDocument) error {
 			s.collector.addCandidate(&next.candidate)
 			next.source.segment.PrefetchRecord(next.document)
 		}
-	}
-	if err := s.filter.listCandidatesIfDue(s.lookup.view); err != nil {
-		return err
 	}
 	return s.lookup.PassCheckpoint()
 }

@@ -111,10 +111,10 @@ type segmentPlan struct {
 
 func (p *segmentPlan) isConjunctive() bool { return len(p.lists) > 0 && p.lists[0].isRequired }
 
-// prefetchLists starts loading what the next step in the segment probably reads first, and reports whether it reads any list.
-func (p *segmentPlan) prefetchLists(minScore float64) bool {
+// prefetchLists starts loading what the next step in the segment probably reads first.
+func (p *segmentPlan) prefetchLists(minScore float64) {
 	if p.isFinished || len(p.lists) > maxSteppedTermCount || sumBounds(p.lists) < minScore {
-		return false
+		return
 	}
 	for _, list := range p.lists {
 		if !list.readChampions {
@@ -122,11 +122,8 @@ func (p *segmentPlan) prefetchLists(minScore float64) bool {
 		}
 		if list.Levels == nil {
 			list.Prefetch()
-		} else if len(p.lists) > 1 {
-			segment.Prefetch(list.Levels)
 		}
 	}
-	return true
 }
 
 func sumBounds(lists []*termList) (sum float64) {
@@ -272,9 +269,7 @@ func (s *planner) planLists(plan *segmentPlan) bool {
 func (s *planner) visitSegments(visit func() error) error {
 	for i := range s.plans {
 		if s.segmentPlan = &s.plans[i]; i+2 < len(s.plans) {
-			if next := &s.plans[i+2]; next.prefetchLists(s.getMinTermScore()) && next.mask == nil {
-				s.masks.prefetchRuns(next.source)
-			}
+			s.plans[i+2].prefetchLists(s.getMinTermScore())
 		}
 		startWork := s.lookup.GetTotalWork()
 		if err := visit(); err != nil {

@@ -142,10 +142,9 @@ func (s *searcher) searchManyPrefixes() error {
 		return err
 	}
 	for document, bound := range s.prefixes.bounds.sums {
-		if bound > 0 {
+		if bound > 0 && s.isPlausible(uint32(document)) {
 			s.ranker.pending = append(s.ranker.pending, pendingDocument{s.sourceIndex, uint32(document), -s.prefixes.getPrefixSlack(uint32(document))})
 		}
 	}
-	s.ranker.pending = s.selectPlausible(s.ranker.pending)
 	return s.ranker.evaluatePending()
 }

@@ -74,10 +74,10 @@ func (r *positionReader) prefetchLists() []positionRequest {
 }
 
 // findRanges returns the first position and the end of each of increasing documents of s.
-func (r *positionReader) findRanges(s *segment.Segment, documents []pendingDocument) []uint32 {
-	r.ranges = r.ranges[:0]
-	for _, next := range documents {
-		r.ranges = append(r.ranges, next.document, next.document+1)
+func (r *positionReader) findRanges(s *segment.Segment, documents []uint32) []uint32 {
+	r.ranges = extendSlice(r.ranges[:0], 2*len(documents))
+	for i, document := range documents {
+		r.ranges[2*i], r.ranges[2*i+1] = document, document+1
 	}
 	s.FindStarts(r.ranges)
 	return r.ranges
@@ -90,7 +90,11 @@ func (r *positionReader) readPositions(
 	if len(documents) == 0 {
 		return positions, owners
 	}
-	ranges := r.findRanges(s, documents)
+	r.documents = r.documents[:0]
+	for _, next := range documents {
+		r.documents = append(r.documents, next.document)
+	}
+	ranges := r.findRanges(s, r.documents)
 	// Decoding a document takes several seeks' time.
 	isScanned := list.IsScanCheaper(ranges[0], ranges[len(ranges)-1], 8*len(documents))
 	if isScanned {

@@ -8,8 +8,6 @@ type stepper struct {
 	prober  *prober
 	scanner *windowScanner
 	ranker  *ranker
-
-	batch []uint32 // documents
 }
 
 // takeStep makes some competitive documents of s.source that have a scored term pending.
@@ -35,19 +33,18 @@ func (s *stepper) takeStep() error {
 	return s.scanner.searchWindows()
 }
 
-// proposeBounded probes all lists but the known one for s.prober.bounded, and makes the competitive documents pending.
-func (s *stepper) proposeBounded(known *termList) error {
-	return s.ranker.addPending(s.prober.probeDocuments(s.lists, known), len(s.prober.bounded))
+// proposeDocuments probes all lists but the known one for s.prober.documents, and makes the competitive ones pending.
+func (s *stepper) proposeDocuments(known *termList) error {
+	count := len(s.prober.documents)
+	s.prober.probeLists(s.lists, known)
+	return s.ranker.addPending(s.prober.listBounded(), count)
 }
 
 // searchListed considers the documents of s.listed.
 func (s *stepper) searchListed() error {
-	s.prober.bounded = s.prober.bounded[:0]
-	bound := sumBounds(s.lists)
-	for _, document := range s.listed {
-		s.prober.bounded = append(s.prober.bounded, pendingDocument{s.sourceIndex, document, bound})
-	}
-	return s.proposeBounded(nil)
+	s.prober.documents = append(s.prober.documents[:0], s.listed...)
+	s.prober.resetSums(sumBounds(s.lists))
+	return s.proposeDocuments(nil)
 }
 
 // isDrivenByPhrase reports whether the rarest required term is in a phrase whose occurrences rule out more than bounds do.
@@ -125,7 +122,7 @@ func (s *stepper) searchChampions(list *termList) error {
 	otherBound := sumBounds(s.lists) - list.bound
 	for first := 0; first < list.Champions.GetCount(); {
 		first = s.prober.collectChampions(list, first, otherBound, s.getMinTermScore())
-		if err := s.proposeBounded(list); err != nil {
+		if err := s.proposeDocuments(list); err != nil {
 			return err
 		}
 	}
@@ -135,49 +132,47 @@ func (s *stepper) searchChampions(list *termList) error {
 
 // searchList considers every document of list.
 func (s *stepper) searchList(list *termList) error {
-	r, source, totalBound := &s.reader, s.source.segment, sumBounds(s.lists)
+	r, p, source, totalBound := &s.reader, s.prober, s.source.segment, sumBounds(s.lists)
 	phrase := s.findRequiredPhrase(list.term.index)
 	return s.visitReadable(&list.PositionList, func(positions []uint32) error {
 		if phrase != nil {
 			positions, _ = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
 		}
-		r.documents, s.prober.bounded = source.FindDocuments(r.documents, positions), extendSlice(s.prober.bounded, len(positions))
+		r.documents, p.documents = source.FindDocuments(r.documents, positions), extendSlice(p.documents, len(positions))
 		count, last := uint32(0), uint32(segment.NoDocument)
 		for _, document := range r.documents {
-			s.prober.bounded[count] = pendingDocument{s.sourceIndex, document, totalBound}
+			p.documents[count] = document
 			count, last = count+(last-document)>>31, document
 		}
-		s.prober.bounded = s.prober.bounded[:count]
-		documents := s.prober.probeDocuments(s.lists, list)
+		p.documents = p.documents[:count]
+		p.resetSums(totalBound)
+		p.removeUnmasked()
+		p.probeLists(s.lists, list)
 		switch {
 		case phrase == nil:
-			s.weighDocuments(list, documents, positions)
+			s.weighDocuments(list, positions)
 		case list.Levels != nil:
-			list.probeLevels(documents)
+			p.probeLevels(list)
 		case !list.readChampions:
-			list.probeChampions(documents)
+			p.probeChampions(list)
 		}
-		return s.ranker.addPending(selectCompetitive(documents, s.getMinTermScore()), int(count))
+		return s.ranker.addPending(p.listBounded(), int(count))
 	})
 }
 
-// weighDocuments replaces list.bound in the bound of each of documents by the term's weight. s.reader.documents has
+// weighDocuments replaces list.bound in the bound of each of s.prober.documents by the term's weight. s.reader.documents has
 // the document of each of the term's positions.
-func (s *stepper) weighDocuments(list *termList, documents []pendingDocument, positions []uint32) {
-	r, source := &s.reader, s.source.segment
-	s.batch = s.batch[:0]
-	for _, next := range documents {
-		s.batch = append(s.batch, next.document)
-	}
-	r.prefetcher.LoadRows(source, s.batch)
-	for i := range documents {
-		next := &documents[i]
-		start := countBelow(r.documents, next.document)
+func (s *stepper) weighDocuments(list *termList, positions []uint32) {
+	r, p, source := &s.reader, s.prober, s.source.segment
+	r.prefetcher.LoadRows(source, p.documents)
+	for i, document := range p.documents {
+		start := countBelow(r.documents, document)
 		end := start + 1
-		for end < len(positions) && r.documents[end] == next.document {
+		for end < len(positions) && r.documents[end] == document {
 			end++
 		}
-		weight := list.term.weighPositions(s.evaluator.loadLayout(source, next.document), positions[start:end]).score
-		next.bound += boundMargin*weight - list.bound
+		p.sums[i] += float32(boundMargin*list.term.weighPositions(s.evaluator.loadLayout(source, document), positions[start:end]).score + minBound)
 	}
+	p.unprobedBound -= list.bound
+	p.removeUncompetitive()
 }

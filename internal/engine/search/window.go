@@ -143,9 +143,17 @@ func (s *windowScanner) searchWindow(window documentRange, probed, summed []*ter
 		}
 	}
 	segment.MarkSums(candidates, w.sums[:], minSum)
-	s.bounded = s.bounded[:0]
-	for offset := range candidates.ListBits {
-		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, first + offset, probedBound + float64(w.sums[offset])})
+	if s.mask != nil {
+		candidates.RetainAll(s.mask[first/64:][:len(candidates)])
 	}
-	return s.ranker.addPending(s.probeDocuments(probed, nil), len(s.bounded))
+	s.documents, s.sums, s.unprobedBound = s.documents[:0], s.sums[:0], probedBound
+	for offset := range candidates.ListBits {
+		s.documents, s.sums = append(s.documents, first+offset), append(s.sums, w.sums[offset])
+	}
+	count := len(s.documents)
+	if s.mask == nil {
+		s.removeUnmasked()
+	}
+	s.probeLists(probed, nil)
+	return s.ranker.addPending(s.listBounded(), count)
 }

@@ -126,3 +126,8 @@ func (s *Segment) PrefetchDocuments(first, end uint32) {
 	prefetchBytes(t.granules[4*(s.GetStart(first)>>t.granuleShift) : 4*(s.GetStart(end)>>t.granuleShift)])
 	prefetchBytes(t.starts[startSize*first : startSize*end])
 }
+
+// PrefetchTextTimestamp starts loading what GetTextTimestamp reads.
+func (s *Segment) PrefetchTextTimestamp(document uint32) {
+	prefetchBytes(s.documents.identities[identitySize*int(document)+wordSize:][:1])
+}

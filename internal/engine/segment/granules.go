@@ -2,7 +2,6 @@ package segment
 
 import (
 	"sync/atomic"
-	"unsafe"
 )
 
 // GranuleSet has a bit for each granule of a segment's positions. It rules out most positions outside some
@@ -35,7 +34,5 @@ func getWordMask(first, last uint32) uint64 { return (2<<min(last-first, 63) - 1
 
 // SelectPositions removes the positions of s that are outside g.
 func (g GranuleSet) SelectPositions(s *Segment, positions []uint32) []uint32 {
-	// The supported processors are little-endian.
-	bitmap := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(g))), wordSize*len(g))
-	return selectByBitmap(positions, bitmap, 0, uint32(s.getGranuleShift()))
+	return selectByBitmap(positions, viewBytes(g), 0, uint32(s.getGranuleShift()))
 }

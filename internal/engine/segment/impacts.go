@@ -1,6 +1,9 @@
 package segment
 
-import "math/bits"
+import (
+	"math/bits"
+	"unsafe"
+)
 
 const (
 	// MaxImpact is the impact of a saturation of 1.
@@ -73,16 +76,36 @@ func (c *Champions) CutRange(s *Segment, first, end uint32) Champions {
 	return Champions{c.data[championSize*start : championSize*c.FindIndex(start, end)], c.impactWidth}
 }
 
-// RetainDocuments clears the bits of words, which stand for the champions from first on, whose documents are not in a bitmap.
-func (c *Champions) RetainDocuments(words []uint64, first int, documents []uint64) {
-	entries, shift := viewRows[uint32Row](c.data)[first:], 2*c.impactWidth&31
-	for i, word := range words {
-		var retained uint64
-		for ; word != 0; word &= word - 1 {
-			document := entries[64*i+bits.TrailingZeros64(word)].get() >> shift
-			retained |= word & -word & -(documents[document/64] >> (document % 64) & 1)
-		}
-		words[i] = retained
+// CutIndexes returns the champions from the index first to end.
+func (c *Champions) CutIndexes(first, end int) Champions {
+	return Champions{c.data[championSize*first : championSize*end], c.impactWidth}
+}
+
+// getUnitSteps converts the steps of impacts to those of their stored high bits. The low bits add at most rounding.
+func (c *Champions) getUnitSteps(titleStep, chunkStep float64) (titleUnit, chunkUnit float32, rounding float64) {
+	unit := float64(int(1) << (8 - c.impactWidth))
+	return float32(unit * titleStep), float32(unit * chunkStep), (unit - 1) * (titleStep + chunkStep)
+}
+
+// SelectEntries returns, in buffer, the encoded champions whose impacts times the given steps are at least minBound.
+func (c *Champions) SelectEntries(buffer []uint32, titleStep, chunkStep, minBound float64) []uint32 {
+	titleUnit, chunkUnit, rounding := c.getUnitSteps(titleStep, chunkStep)
+	entries := resize(buffer[:0], c.GetCount())
+	return entries[:selectChampions(entries, c.data, c.impactWidth, titleUnit, chunkUnit, float32(minBound-rounding))]
+}
+
+// RetainEntries removes the results of SelectEntries whose documents are not in a bitmap.
+func (c *Champions) RetainEntries(entries []uint32, documents []uint64) []uint32 {
+	return selectByBitmap(entries, viewBytes(documents), 0, 2*uint32(c.impactWidth))
+}
+
+// DecodeEntries replaces each result of SelectEntries by its document, and sets the element of bounds to its impacts times the steps.
+func (c *Champions) DecodeEntries(entries []uint32, bounds []float32, titleStep, chunkStep float64) {
+	titleUnit, chunkUnit, rounding := c.getUnitSteps(titleStep, chunkStep)
+	width, base := c.impactWidth&15, float32(rounding)
+	mask, bounds := uint32(1)<<width-1, bounds[:len(entries)]
+	for i, entry := range entries {
+		entries[i], bounds[i] = entry>>width>>width, base+float32(int32(entry>>width&mask))*titleUnit+float32(int32(entry&mask))*chunkUnit
 	}
 }
 
@@ -105,7 +128,10 @@ func getLevelsSize(documentCount int) int {
 }
 
 // Get returns the level of document.
-func (l Levels) Get(document uint32) byte { return l[document/2] >> (document % 2 * 4) % LevelCount }
+func (l Levels) Get(document uint32) byte { return GetPairedLevel(l[document/2], document) }
+
+// GetPairedLevel returns the level of document, given the element document/2 of its Levels.
+func GetPairedLevel(pair byte, document uint32) byte { return pair >> (document % 2 * 4) % LevelCount }
 
 // GetPresence returns a bit for each of the 64 documents from 64*index on, which is set if it has the term.
 func (l Levels) GetPresence(index int) (word uint64) {
@@ -131,4 +157,9 @@ func (p *Postings) GetLevelImpacts(level byte) Impacts {
 		return Impacts{byte(uint(p.MaxImpacts.Title) * uint(level-BodyChampionLevel+4) / 8), p.MaxImpacts.Chunk}
 	}
 	return Impacts{Chunk: p.minImpact + byte(uint(p.RestImpact-p.minImpact)*uint(level-1)/(RestLevel-1))}
+}
+
+// viewBytes returns the bytes of a bitmap. The supported processors are little-endian.
+func viewBytes(words []uint64) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), wordSize*len(words))
 }

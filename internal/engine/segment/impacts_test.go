@@ -93,12 +93,11 @@ func TestKernelsEqualPortableVersions(t *testing.T) {
 			t.Fatalf("sums=%v, words=%x, expected %v and %x", actual, actualWords, expected, expectedWords)
 		}
 		width, championCount := uint8(4+wordCount%5), len(levels)/championSize
-		clear(actualWords)
-		clear(expectedWords)
-		markChampions(actualWords, levels, width, 0.7, 0.3, float32(int(1)<<width)/2)
-		if markChampionsPortable(expectedWords, levels, width, 0.7, 0.3, float32(int(1)<<width)/2); !slices.Equal(actualWords,
-			expectedWords) {
-			t.Fatalf("championCount=%d: words=%x, expected %x", championCount, actualWords, expectedWords)
+		selected, expectedSelected := make([]uint32, championCount), make([]uint32, championCount)
+		selected = selected[:selectChampions(selected, levels, width, 0.7, 0.3, float32(int(1)<<width)/2)]
+		expectedSelected = expectedSelected[:selectChampionsPortable(expectedSelected, levels, width, 0.7, 0.3, float32(int(1)<<width)/2)]
+		if !slices.Equal(selected, expectedSelected) {
+			t.Fatalf("championCount=%d: selected=%x, expected %x", championCount, selected, expectedSelected)
 		}
 	}
 }

@@ -22,20 +22,6 @@ func MarkSums(words []uint64, sums []float32, minSum float32) {
 	markSums(words, sums[:64*len(words)], minSum)
 }
 
-// MarkCompetitive sets a bit of words for each champion from first on, as far as they reach, whose impacts times the
-// given steps are at least minBound. It clears the others, and returns the number of champions that it has covered.
-func (c *Champions) MarkCompetitive(words []uint64, first int, titleStep, chunkStep, minBound float64) (count int) {
-	count = min(c.GetCount()-first, 64*len(words))
-	unit := float64(int(1) << (8 - c.impactWidth))
-	clear(words)
-	markChampions(words, c.data[championSize*first:][:championSize*count], c.impactWidth,
-		float32(unit*titleStep), float32(unit*chunkStep), float32(minBound-(unit-1)*(titleStep+chunkStep)))
-	if count%64 != 0 {
-		words[count/64] &= 1<<(count%64) - 1
-	}
-	return count
-}
-
 // MarkChunkSums is MarkSums for the sums of ChunkList.AddBounds. It returns the highest of them.
 func MarkChunkSums(words []uint64, sums []uint16, minSum uint16) (maxSum uint16) {
 	return markChunkSums(words, sums[:64*len(words)], minSum)
@@ -85,13 +71,15 @@ func markSumsPortable(words []uint64, sums []float32, minSum float32) {
 	}
 }
 
-func markChampionsPortable(words []uint64, entries []byte, width uint8, titleStep, chunkStep, minBound float32) {
+// selectChampionsPortable copies the entries whose impacts times the steps reach minBound to selected, and returns their number.
+func selectChampionsPortable(selected []uint32, entries []byte, width uint8, titleStep, chunkStep, minBound float32) (count int) {
 	for i, mask := 0, uint32(1)<<width-1; i < len(entries)/championSize; i++ {
 		entry := getUint32(entries, i)
 		if float32(float32(entry>>width&mask)*titleStep)+float32(float32(entry&mask)*chunkStep) >= minBound {
-			words[i/64] |= 1 << (i % 64)
+			selected[count], count = entry, count+1
 		}
 	}
+	return count
 }
 
 // selectByBitmapPortable appends to kept each of positions for which bitmap has the bit (position-offset)>>shift. kept may

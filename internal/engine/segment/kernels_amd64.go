@@ -9,7 +9,7 @@ func addLevelBoundsAVX2(sums []float32, levels []byte, bounds *[LevelCount]float
 func markSumsAVX2(words []uint64, sums []float32, minSum float32)
 
 //go:noescape
-func markChampionsAVX2(words []uint64, entries []byte, width uint64, titleStep, chunkStep, minBound float32)
+func selectChampionsAVX2(selected []uint32, entries []byte, indexes *[256][8]byte, width uint64, titleStep, chunkStep, minBound float32) (count int)
 
 //go:noescape
 func countBeforeBMI2(buckets []uint32, samples, bits *byte)
@@ -86,12 +86,13 @@ func selectByBitmap(positions []uint32, bitmap []byte, offset, shift uint32) []u
 	return selectByBitmapPortable(positions[:count], positions[end:], bitmap, offset, shift)
 }
 
-func markChampions(words []uint64, entries []byte, width uint8, titleStep, chunkStep, minBound float32) {
-	if cpu.X86.HasAVX2 {
-		markChampionsAVX2(words, entries, uint64(width), titleStep, chunkStep, minBound)
-	} else {
-		markChampionsPortable(words, entries, width, titleStep, chunkStep, minBound)
+func selectChampions(selected []uint32, entries []byte, width uint8, titleStep, chunkStep, minBound float32) (count int) {
+	if hasAVX2AndBMI2 {
+		size := len(entries) &^ (8*championSize - 1)
+		count = selectChampionsAVX2(selected[:size/championSize], entries[:size], &bitsByRank, uint64(width), titleStep, chunkStep, minBound)
+		entries = entries[size:]
 	}
+	return count + selectChampionsPortable(selected[count:], entries, width, titleStep, chunkStep, minBound)
 }
 
 var (

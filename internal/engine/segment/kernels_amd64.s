@@ -53,39 +53,45 @@ check:
 	VZEROUPPER
 	RET
 
-// func markChampionsAVX2(words []uint64, entries []byte, width uint64, titleStep, chunkStep, minBound float32)
-TEXT ·markChampionsAVX2(SB), NOSPLIT, $0-68
-	MOVQ         words_base+0(FP), DI
+// func selectChampionsAVX2(selected []uint32, entries []byte, indexes *[256][8]byte, width uint64, titleStep, chunkStep, minBound float32) (count int)
+TEXT ·selectChampionsAVX2(SB), NOSPLIT, $0-88
+	MOVQ         selected_base+0(FP), DI
 	MOVQ         entries_base+24(FP), SI
 	MOVQ         entries_len+32(FP), CX
-	VMOVQ        width+48(FP), X0
-	VBROADCASTSS titleStep+56(FP), Y1
-	VBROADCASTSS chunkStep+60(FP), Y2
-	VBROADCASTSS minBound+64(FP), Y3
+	MOVQ         indexes+48(FP), R9
+	VMOVQ        width+56(FP), X0
+	VBROADCASTSS titleStep+64(FP), Y1
+	VBROADCASTSS chunkStep+68(FP), Y2
+	VBROADCASTSS minBound+72(FP), Y3
 	VPCMPEQD     Y4, Y4, Y4
 	VPSLLD       X0, Y4, Y4              // the bits above one impact
+	XORL         DX, DX
 	JMP          check
 
 loop:
-	VMOVDQU   (SI), Y5
-	VPSRLD    X0, Y5, Y6
-	VPANDN    Y5, Y4, Y5
-	VPANDN    Y6, Y4, Y6
-	VCVTDQ2PS Y5, Y5
-	VCVTDQ2PS Y6, Y6
-	VMULPS    Y2, Y5, Y5
-	VMULPS    Y1, Y6, Y6
-	VADDPS    Y5, Y6, Y5
-	VCMPPS    $2, Y5, Y3, Y5 // minBound <= bound
-	VMOVMSKPS Y5, AX
-	MOVB      AX, (DI)
-	ADDQ      $32, SI
-	INCQ      DI
-	SUBQ      $32, CX
+	PREFETCHT0 1024(SI)
+	VMOVDQU    (SI), Y7
+	VPSRLD     X0, Y7, Y6
+	VPANDN     Y7, Y4, Y5
+	VPANDN     Y6, Y4, Y6
+	VCVTDQ2PS  Y5, Y5
+	VCVTDQ2PS  Y6, Y6
+	VMULPS     Y2, Y5, Y5
+	VMULPS     Y1, Y6, Y6
+	VADDPS     Y5, Y6, Y5
+	VCMPPS     $2, Y5, Y3, Y5  // minBound <= bound
+	VMOVMSKPS  Y5, AX
+	VPMOVZXBD  (R9)(AX*8), Y5
+	VPERMD     Y7, Y5, Y7
+	VMOVDQU    Y7, (DI)(DX*4)
+	POPCNTL    AX, AX
+	ADDQ       AX, DX
+	ADDQ       $32, SI
 
 check:
-	TESTQ CX, CX
-	JG    loop
+	SUBQ $32, CX
+	JGE  loop
+	MOVQ DX, count+80(FP)
 	VZEROUPPER
 	RET
 

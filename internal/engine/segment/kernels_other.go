@@ -20,8 +20,8 @@ func selectByBitmap(positions []uint32, bitmap []byte, offset, shift uint32) []u
 	return selectByBitmapPortable(positions[:0], positions, bitmap, offset, shift)
 }
 
-func markChampions(words []uint64, entries []byte, width uint8, titleStep, chunkStep, minBound float32) {
-	markChampionsPortable(words, entries, width, titleStep, chunkStep, minBound)
+func selectChampions(selected []uint32, entries []byte, width uint8, titleStep, chunkStep, minBound float32) int {
+	return selectChampionsPortable(selected, entries, width, titleStep, chunkStep, minBound)
 }
 
 func (l *PositionList) countBefore(buckets []uint32) { l.countBeforePortable(buckets) }

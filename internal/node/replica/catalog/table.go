@@ -70,17 +70,26 @@ func (v *tableView[T]) getValue(index uint32) T { return v.getPage(index).slots[
 // prefetchSlots loads slots and the starts of their payloads into the CPU cache. Each step has a loop of its own, in which the
 // cache misses of all indexes overlap.
 func prefetchSlots[T any, Index ~uint32](v *tableView[T], indexes []Index) {
+	const batchSize, typicalPayloadSize = 64, 32
 	var loadedBits uint32
-	for _, index := range indexes {
-		if uint32(index) < v.length {
-			loadedBits |= v.getPage(uint32(index)).slots[index%pageSlots].start
+	var buffer [batchSize]*page[T]
+	var starts [batchSize]uint32
+	for batch := range slices.Chunk(indexes, batchSize) {
+		pages := buffer[:0]
+		for _, index := range batch {
+			if uint32(index) < v.length {
+				starts[len(pages)], pages = uint32(index)%pageSlots, append(pages, v.getPage(uint32(index)))
+			}
 		}
-	}
-	for _, index := range indexes {
-		if uint32(index) < v.length {
-			current := v.getPage(uint32(index))
-			if start := current.slots[index%pageSlots].start; start != 0 {
-				loadedBits |= uint32(current.payloads[start-1])
+		for _, current := range pages {
+			loadedBits |= uint32(len(current.slots) + len(current.payloads))
+		}
+		for i, current := range pages {
+			starts[i] = current.slots[starts[i]].start
+		}
+		for i, current := range pages {
+			if start := int(starts[i]); start != 0 {
+				loadedBits |= uint32(current.payloads[start-1] | current.payloads[min(start+typicalPayloadSize, len(current.payloads))-1])
 			}
 		}
 	}
