@@ -20,6 +20,7 @@ type ComparedQuery struct {
 	Typos            string          `json:"typos,omitempty"`
 	Operator         string          `json:"operator,omitempty"`
 	Filter           json.RawMessage `json:"filter,omitempty"`
+	TimeZone         string          `json:"time_zone,omitempty"`
 	Sort             *Sort           `json:"sort,omitempty"`
 	MinMatchingWords int             `json:"min_matching_words,omitzero"`
 	GroupBy          string          `json:"group_by,omitempty"`

@@ -8,6 +8,7 @@ type ExplainRequest struct {
 	Typos      string `json:"typos,omitempty"`
 	Operator   string `json:"operator,omitempty"`
 	Generation string `json:"generation,omitempty"`
+	TimeZone   string `json:"time_zone,omitempty"`
 }
 
 // Explanation takes a score apart. If Matches, Score is the sum of the scores of all terms.

@@ -82,6 +82,7 @@ func TestSchemasMatchTypes(t *testing.T) {
 	schemas := description.Components.Schemas
 	// These have no struct in this package.
 	isCompared := map[*schema]bool{schemas["Scheme"]: true, schemas["Health"]: true}
+	lastTypes := map[*schema]reflect.Type{}
 	var compareSchema func(path string, actual *schema, goType reflect.Type)
 	compareSchema = func(path string, actual *schema, goType reflect.Type) {
 		if actual != nil && actual.Reference != "" {
@@ -90,7 +91,10 @@ func TestSchemasMatchTypes(t *testing.T) {
 		if goType.Kind() == reflect.Pointer {
 			goType = goType.Elem()
 		}
-		isCompared[actual] = true
+		if actual != nil && lastTypes[actual] == goType {
+			return // This ends the recursion of a type that contains itself.
+		}
+		isCompared[actual], lastTypes[actual] = true, goType
 		switch expected := getJSONType(goType); {
 		case actual != nil && goType.Kind() == reflect.Interface:
 		case actual == nil || !actual.allowsType(expected):

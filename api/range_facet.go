@@ -22,7 +22,7 @@ type RangeFacet struct {
 	Ranges []Range `json:"ranges,omitzero"`
 	// Interval counts timestamps by calendar periods.
 	Interval string `json:"interval,omitempty"`
-	// TimeZone is that of Interval: a name such as Europe/Berlin, or an offset such as -05:00. It defaults to UTC.
+	// TimeZone is that of Interval: a name such as Europe/Berlin, or an offset such as -05:00. It defaults to SearchRequest.TimeZone.
 	TimeZone string `json:"time_zone,omitempty"`
 	// Unit makes Interval count numbers as Unix times, in place of timestamps.
 	Unit string `json:"unit,omitempty"`

@@ -65,6 +65,9 @@ type SearchRequest struct {
 	// "or" and "and" map to slices of filters.
 	// As in Attributes, a []byte, and so a []uint8, is one base64 string.
 	Filter map[string]any `json:"filter,omitzero"`
+	// TimeZone is that of now/d, of bounds without an offset and of range facets: a name such as Europe/Berlin, or an offset
+	// such as -05:00. It defaults to UTC.
+	TimeZone string `json:"time_zone,omitempty"`
 	// Cursor is the NextCursor of the previous page of the same query.
 	Cursor string `json:"cursor,omitempty"`
 	// Generation defaults to the organization's active one.
@@ -102,6 +105,8 @@ type Sort struct {
 	Attribute string `json:"attribute"`
 	// Order defaults to OrderAscending.
 	Order string `json:"order,omitempty"`
+	// Then orders the hits that Attribute leaves tied. It can have no Then of its own.
+	Then *Sort `json:"then,omitempty"`
 }
 
 // Hit is one matching document.
@@ -186,6 +191,7 @@ type SimilarRequest struct {
 	Snippets   *bool          `json:"snippets,omitempty"`
 	Filter     map[string]any `json:"filter,omitzero"`
 	Attributes []string       `json:"attributes,omitempty"`
+	TimeZone   string         `json:"time_zone,omitempty"`
 }
 
 // RepeatedHeader, with the value "true", marks a search as a hedge or a retry. The router then does not retry it on another

@@ -16,10 +16,10 @@ import (
 
 // searchFlags are the fields of a search request.
 type searchFlags struct {
-	request                     client.SearchRequest
-	org, sortAttribute          string
-	isDescending                bool
-	filterJSON, rangeFacetsJSON string
+	request                           client.SearchRequest
+	org, sortAttribute, thenAttribute string
+	isDescending, isThenDescending    bool
+	filterJSON, rangeFacetsJSON       string
 }
 
 // registerSimilarFlags registers the flags that a search shares with a request for similar documents.
@@ -29,6 +29,7 @@ func (f *searchFlags) registerSimilarFlags(command *cobra.Command) {
 	flags.StringVar(&request.User, "user", "", "the `USER` who searches (default the one that the token is bound to)")
 	flags.IntVar(&request.Limit, "limit", 10, "number of hits")
 	flags.StringVar(&f.filterJSON, "filter", "", "conditions on attributes, as `JSON`")
+	flags.StringVar(&request.TimeZone, "time-zone", "", "the `ZONE` of dates and of now/d, such as Europe/Berlin (default UTC)")
 	flags.StringArrayVar(&request.Attributes, "attribute", nil, "print this `ATTRIBUTE` of each hit; may be repeated")
 	markFlagsRequired(command, "org")
 }
@@ -44,6 +45,8 @@ func (f *searchFlags) registerFlags(command *cobra.Command) {
 	flags.StringVar(&request.Cursor, "cursor", "", "the `CURSOR` that the previous page printed")
 	flags.StringVar(&f.sortAttribute, "sort", "", "order hits by this `ATTRIBUTE` in place of the score")
 	flags.BoolVar(&f.isDescending, "descending", false, "reverse the order of --sort")
+	flags.StringVar(&f.thenAttribute, "then", "", "order the ties of --sort by this `ATTRIBUTE`")
+	flags.BoolVar(&f.isThenDescending, "then-descending", false, "reverse the order of --then")
 	flags.StringVar(&request.GroupBy, "group-by", "", "print one hit for each value of this `ATTRIBUTE`")
 	flags.BoolVar(&request.Total, "total", false, "count the hits on all pages")
 	flags.StringArrayVar(&request.Facets, "facet", nil, "count the matches by the values of this `ATTRIBUTE`; may be repeated")
@@ -58,16 +61,25 @@ func (f *searchFlags) buildRequest(query string) (client.SearchRequest, error) {
 		return request, newUsageError("--limit and --facet-limit must be at least 1")
 	case f.sortAttribute == "" && f.isDescending:
 		return request, newUsageError("--descending requires --sort")
-	case f.isDescending:
-		request.Sort = &client.Sort{Attribute: f.sortAttribute, Order: client.OrderDescending}
-	case f.sortAttribute != "":
-		request.Sort = &client.Sort{Attribute: f.sortAttribute}
+	case f.sortAttribute == "" && f.thenAttribute != "" || f.thenAttribute == "" && f.isThenDescending:
+		return request, newUsageError("--then requires --sort, and --then-descending requires --then")
 	}
+	request.Sort = buildSort(f.sortAttribute, f.isDescending, buildSort(f.thenAttribute, f.isThenDescending, nil))
 	if err := parseJSONFlag("--filter", f.filterJSON, &request.Filter); err != nil {
 		return request, err
 	}
 	err := parseJSONFlag("--range-facets", f.rangeFacetsJSON, &request.RangeFacets)
 	return request, err
+}
+
+// buildSort returns nil if attribute is empty.
+func buildSort(attribute string, isDescending bool, then *client.Sort) *client.Sort {
+	if attribute == "" {
+		return nil
+	} else if isDescending {
+		return &client.Sort{Attribute: attribute, Order: client.OrderDescending, Then: then}
+	}
+	return &client.Sort{Attribute: attribute, Then: then}
 }
 
 // parseJSONFlag does nothing if text is empty. Numbers keep all their digits.
@@ -128,7 +140,7 @@ func newSimilarCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options := client.SimilarRequest{User: request.User, Limit: request.Limit, Filter: request.Filter, Attributes: request.Attributes}
+		options := client.SimilarRequest{User: request.User, Limit: request.Limit, Filter: request.Filter, Attributes: request.Attributes, TimeZone: request.TimeZone}
 		response, err := call.client.FindSimilar(ctx, flags.org, call.arguments[0], options)
 		if err != nil {
 			return err

@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"time"
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/attribute"
@@ -38,7 +37,7 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 		return response{}, err
 	}
 	query, err := buildSearch(x.org, &searchRequestJSON{
-		SearchRequest: api.SearchRequest{User: body.User, Syntax: body.Syntax, Typos: body.Typos}, Query: body.Query, Operator: body.Operator, Generation: body.Generation,
+		SearchRequest: api.SearchRequest{User: body.User, Syntax: body.Syntax, Typos: body.Typos, TimeZone: body.TimeZone}, Query: body.Query, Operator: body.Operator, Generation: body.Generation,
 	})
 	if err != nil {
 		return response{}, err
@@ -59,7 +58,11 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 	query.Statistics = reply.Statistics
 	recency := attribute.FindUnixTime(getValue(put.Attributes), scheme.Scorer.Recency.Attribute)
 	parsed := parser.ParseRequest(scheme, query, parser.Environment{})
-	conditions, err := parsed.ParseFilter(nil, time.UnixMilli(query.FilterTime))
+	now, err := attribute.GetFilterTime(query)
+	if err != nil {
+		return response{}, err
+	}
+	conditions, err := parsed.ParseFilter(nil, now)
 	if err != nil {
 		return response{}, err
 	}

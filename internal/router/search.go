@@ -140,17 +140,20 @@ func buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error)
 	if operator != "and" && operator != "or" {
 		return nil, newInvalidError("operator is %.40q, expected and or or", operator)
 	}
-	now := time.Now()
+	now, err := attribute.GetFilterTime(&pb.SearchRequest{FilterTime: time.Now().UnixMilli(), TimeZone: body.TimeZone})
+	if err != nil {
+		return nil, err
+	}
 	filter, err := attribute.ParseFilter(body.Filter, now)
 	if err := cmp.Or(validateUnprefixedID("user", body.User), validateLimit(limit), err); err != nil {
 		return nil, err
 	}
 	query := &pb.SearchRequest{Org: org, Query: *body.Query, User: body.User, IsPlain: isPlain, MatchAny: operator == "or",
-		Limit: uint32(limit), Snippets: body.Snippets == nil || *body.Snippets, GenerationName: getValue(body.Generation)}
+		Limit: uint32(limit), Snippets: body.Snippets == nil || *body.Snippets, GenerationName: getValue(body.Generation), TimeZone: body.TimeZone}
 	if err := cmp.Or(body.setListOptions(query), setRangeFacets(query, body.RangeFacets, now), setTextOptions(query, &body.SearchRequest)); err != nil {
 		return nil, err
 	}
-	if query.Sort, err = body.Sort.buildSort(); err != nil {
+	if query.Sort, err = body.Sort.buildSort("sort"); err != nil {
 		return nil, err
 	}
 	if filter != nil {

@@ -52,12 +52,13 @@ func (x *exchange) authorizeAttributes(query *pb.SearchRequest) error {
 		names = append(names, facet.Attribute)
 	}
 	if len(x.claims.Attributes) > 0 {
-		filter, err := attribute.ParseFilter(query.Filter, time.UnixMilli(query.FilterTime))
+		filter, err := attribute.ParseFilter(query.Filter, time.UnixMilli(query.FilterTime).UTC())
 		if err != nil {
 			return err
 		}
-		if names = append(names, filter.ListNames()...); query.Sort != nil {
-			names = append(names, query.Sort.Attribute)
+		names = append(names, filter.ListNames()...)
+		for sort := query.Sort; sort != nil; sort = sort.Then {
+			names = append(names, sort.Attribute)
 		}
 		if query.GroupBy != "" {
 			names = append(names, query.GroupBy)

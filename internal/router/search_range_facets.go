@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -48,7 +49,7 @@ func setRangeFacets(query *pb.SearchRequest, facets map[string]rangeFacetJSON, n
 	}
 	for _, name := range names {
 		facet := facets[name]
-		built := &pb.RangeFacet{Attribute: name, Interval: facet.Interval, TimeZone: facet.TimeZone, Unit: facet.Unit}
+		built := &pb.RangeFacet{Attribute: name, Interval: facet.Interval, TimeZone: cmp.Or(facet.TimeZone, query.TimeZone), Unit: facet.Unit}
 		if err := facet.validateFields(built); err != nil {
 			return err
 		}

@@ -39,7 +39,7 @@ func handleSimilar(s *server, ctx context.Context, x *exchange) (response, error
 		return response{}, err
 	}
 	query, err := buildSearch(x.org, &searchRequestJSON{
-		SearchRequest: api.SearchRequest{User: user, Syntax: api.SyntaxPlain, Attributes: body.Attributes},
+		SearchRequest: api.SearchRequest{User: user, Syntax: api.SyntaxPlain, Attributes: body.Attributes, TimeZone: body.TimeZone},
 		Query:         new(""), Limit: body.Limit, Snippets: body.Snippets, Filter: body.Filter,
 	})
 	if err != nil {

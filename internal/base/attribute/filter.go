@@ -66,7 +66,8 @@ var boundsByOperator = map[string]bound{
 }
 
 // ParseFilter parses a JSON object whose values are scalars (equals), arrays of scalars (any of) or
-// objects of operators. Empty input, null and {} give the nil Filter. Bounds such as now-7d are relative to now.
+// objects of operators. Empty input, null and {} give the nil Filter. Bounds such as now-7d are relative to now,
+// and those without an offset are in its time zone.
 // Errors are *apierror.Error.
 func ParseFilter(json []byte, now time.Time) (*Filter, error) {
 	if len(json) > MaxFilterBytes {
@@ -92,15 +93,18 @@ func (p *filterParser) readFilter(decoder *jsontext.Decoder) (*Filter, error) {
 }
 
 // resolveBounds replaces the relative times in the bounds of c by timestamps, and normalizes all bounds.
-func (f *Filter) resolveBounds(c *condition, now time.Time) (err error) {
+func (f *Filter) resolveBounds(c *condition, now time.Time) error {
 	for ; c != nil; c = c.negated {
 		for i, bound := range c.bounds {
-			if text := bound.value[1:]; bound.value[0] == tagString && relativePrefixPattern.Match(text) {
-				if bound.value, err = resolveRelativeTime(string(text), now); err != nil {
+			if bound.value[0] == tagString && relativePrefixPattern.Match(bound.value[1:]) {
+				if err := bound.resolveRelativeTime(now); err != nil {
 					return err
 				}
 				f.isRelative = true
+			} else if bound.value[0] == tagString && now.Location() != time.UTC {
+				bound.resolveLocalTime(now.Location())
 			}
+			c.bounds[i] = bound
 			c.bounds[i].value = normalizeScalar(bound.value, new(instantBuffer))
 			c.hasDateBound = c.hasDateBound || startsWithDate(bound.value)
 			c.hasTextBound = c.hasTextBound || bound.value[0] == tagString && !timestampStartPattern.Match(bound.value[1:])

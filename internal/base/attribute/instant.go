@@ -2,9 +2,7 @@ package attribute
 
 import (
 	"bytes"
-	"fmt"
 	"regexp"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -129,31 +127,5 @@ func IsTime(text string) bool {
 	return err == nil
 }
 
-var (
-	// timestampStartPattern matches a year, a month, and whatever starts with a date.
-	timestampStartPattern = regexp.MustCompile(`^\d{4}($|-($|\d\d($|-($|\d\d))))`)
-	// relativePrefixPattern matches the strings that are meant as a relative time, and relativePattern the valid ones.
-	relativePrefixPattern = regexp.MustCompile(`^\s*(?i:now)\s*($|[+/−\p{Pd}]|\d+[smhdwMy]$)`)
-	relativePattern       = regexp.MustCompile(`^now(?:([-+]\d{1,9})([smhdwMy]))?$`)
-	secondsByUnit         = map[string]int64{"s": 1, "m": 60, "h": 3600, "d": 86_400, "w": 604_800}
-	monthsByUnit          = map[string]int64{"M": 1, "y": 12}
-)
-
-// resolveRelativeTime returns the scalar of the timestamp that text, such as now-7d, stands for at now.
-func resolveRelativeTime(text string, now time.Time) ([]byte, error) {
-	match := relativePattern.FindStringSubmatch(text)
-	if match == nil {
-		return nil, fmt.Errorf("%.40q is not a relative time, expected now, or now with + or -, a number and s, m, h, d, w, M or y, as in now-7d", text)
-	}
-	count, _ := strconv.ParseInt(match[1], 10, 64) // It is 0 for "now".
-	instant := now.UTC().AddDate(0, int(count*monthsByUnit[match[2]]), 0)
-	if instant.Day() != now.UTC().Day() {
-		// The month lacks this day, so its last day counts.
-		instant = instant.AddDate(0, 0, -instant.Day())
-	}
-	instant = time.Unix(instant.Unix()+count*secondsByUnit[match[2]], int64(now.Nanosecond())).UTC()
-	if instant.Year() < 0 || instant.Year() > maxYear {
-		return nil, fmt.Errorf("%q is outside the years 0 to %d", text, maxYear)
-	}
-	return instant.AppendFormat([]byte{tagString}, time.RFC3339Nano), nil
-}
+// timestampStartPattern matches a year, a month, and whatever starts with a date.
+var timestampStartPattern = regexp.MustCompile(`^\d{4}($|-($|\d\d($|-($|\d\d))))`)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 func encodeValue(t testing.TB, valueJSON string) []byte {
@@ -107,6 +109,38 @@ func TestDateConditions(t *testing.T) {
 		_, err := ParseFilter([]byte(filterJSON), now)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestBoundsFollowTheTimeZone(t *testing.T) {
+	// It is 00:30 on Monday, April 1 in Berlin, where the day before had 23 hours, and 15:30 on Sunday in Los Angeles.
+	request := &pb.SearchRequest{FilterTime: time.Date(2024, 3, 31, 22, 30, 0, 0, time.UTC).UnixMilli()}
+	for _, test := range []struct{ timeZone, condition, first, last string }{
+		{"", `{"gte":"now/d","lte":"now/d"}`, "2024-03-31T00:00:00Z", "2024-03-31T23:59:59Z"},
+		{"Europe/Berlin", `{"gte":"now-1d/d","lt":"now/d"}`, "2024-03-31T00:00:00+01:00", "2024-03-31T23:59:59+02:00"},
+		{"Europe/Berlin", `{"gt":"now-1w/w","lte":"now/w"}`, "2024-04-01T00:00:00+02:00", "2024-04-07T23:59:59+02:00"},
+		{"Europe/Berlin", `{"gte":"now-1d","lte":"now"}`, "2024-03-31T00:30:00+01:00", "2024-04-01T00:30:00+02:00"},
+		{"America/Los_Angeles", `{"gte":"now-1M/M","lt":"now/M"}`, "2024-02-01T00:00:00-08:00", "2024-02-29T23:59:59-08:00"},
+		{"+05:45", `{"gte":"now/y","lte":"now-90m/h"}`, "2024-01-01T00:00:00+05:45", "2024-04-01T02:59:59+05:45"},
+		{"America/Los_Angeles", `{"gte":"2024-03-10","lt":"2024-03-11"}`, "2024-03-10T00:00:00-08:00", "2024-03-10T23:59:59-07:00"},
+		{"America/Los_Angeles", `{"gte":"2024-03-10 09:00","lte":"2024-03-11T09:00:00Z"}`, "2024-03-10T09:00:00-07:00", "2024-03-11T09:00:00Z"},
+		{"America/Los_Angeles", `{"gt":"2024-01-32","lte":"2024-02-32"}`, "2024-02-01T00:00:00-08:00", "2024-02-29T23:59:59-08:00"},
+		// That day began at 01:00.
+		{"America/Sao_Paulo", `{"gte":"2018-11-04","lte":"2018-11-04T12:00:00.5"}`, "2018-11-04T01:00:00-02:00", "2018-11-04T12:00:00.5-02:00"},
+	} {
+		request.TimeZone = test.timeZone
+		now, err := GetFilterTime(request)
+		require.NoError(t, err)
+		filter, err := ParseFilter([]byte(`{"t":`+test.condition+`}`), now)
+		require.NoError(t, err)
+		for text, step := range map[string]time.Duration{test.first: -time.Second, test.last: time.Second} {
+			instant, err := time.Parse(time.RFC3339, text)
+			require.NoError(t, err)
+			require.True(t, matchFilter(t, filter, encodeValue(t, `"`+text+`"`)), "%s in %v", text, test)
+			require.False(t, matchFilter(t, filter, encodeValue(t, `"`+instant.Add(step).Format(time.RFC3339Nano)+`"`)), "beyond %s in %v", text, test)
+		}
+	}
+	_, err := GetFilterTime(&pb.SearchRequest{TimeZone: "Berlin"})
+	require.ErrorContains(t, err, `time_zone is "Berlin"`)
 }
 
 func BenchmarkTimestampSortKey(b *testing.B) {

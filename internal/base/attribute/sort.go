@@ -2,6 +2,7 @@ package attribute
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 	"strings"
@@ -10,6 +11,8 @@ import (
 
 	"golang.org/x/text/collate"
 	"golang.org/x/text/language"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 const (
@@ -21,8 +24,31 @@ const (
 	timestampTemplate = "0000-00-00T00:00:00"
 )
 
-// MaxSortKeyBytes is the size of the longest key of a string.
-const MaxSortKeyBytes = maxCollationKeyBytes + maxSortedStringBytes + 4
+// GetMaxSortKeyBytes returns the size of the longest key of strings under sort, which may be nil.
+func GetMaxSortKeyBytes(sort *pb.Sort) int {
+	if sort == nil {
+		return 0
+	}
+	return maxCollationKeyBytes + maxSortedStringBytes + 4 + keyLengthBytes + GetMaxSortKeyBytes(sort.Then)
+}
+
+// keyLengthBytes is the size of the first key's length, which ends a joined key.
+const keyLengthBytes = 2
+
+// JoinSortKeys appends the key that orders by first and then by second.
+func JoinSortKeys(output, first, second []byte) []byte {
+	return binary.BigEndian.AppendUint16(append(append(output, first...), second...), uint16(len(first)))
+}
+
+// SplitSortKeys is the inverse of JoinSortKeys. It returns nil for any other input.
+func SplitSortKeys(joined []byte) (first, second []byte) {
+	end := len(joined) - keyLengthBytes
+	if end < 0 || int(binary.BigEndian.Uint16(joined[end:])) > end {
+		return nil, nil
+	}
+	firstBytes := binary.BigEndian.Uint16(joined[end:])
+	return joined[:firstBytes], joined[firstBytes:end]
+}
 
 // A key starts with the tag of its boolean or number, or with one of these classes.
 const (

@@ -206,9 +206,11 @@ func (x *SearchAfter) GetGroups() []uint64 {
 
 // An order of hits by an attribute.
 type Sort struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attribute     string                 `protobuf:"bytes,1,opt,name=attribute,proto3" json:"attribute,omitempty"`
-	Descending    bool                   `protobuf:"varint,2,opt,name=descending,proto3" json:"descending,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Attribute  string                 `protobuf:"bytes,1,opt,name=attribute,proto3" json:"attribute,omitempty"`
+	Descending bool                   `protobuf:"varint,2,opt,name=descending,proto3" json:"descending,omitempty"`
+	// Orders the hits that attribute leaves tied. It has no further key.
+	Then          *Sort `protobuf:"bytes,3,opt,name=then,proto3" json:"then,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *Sort) GetDescending() bool {
 	return false
 }
 
+func (x *Sort) GetThen() *Sort {
+	if x != nil {
+		return x.Then
+	}
+	return nil
+}
+
 type SearchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only for the call Search, like is_hedge.
@@ -302,6 +311,8 @@ type SearchRequest struct {
 	FacetLimit uint32 `protobuf:"varint,22,opt,name=facet_limit,json=facetLimit,proto3" json:"facet_limit,omitempty"`
 	// The Unix milliseconds that "now" in filter stands for: the router's clock at the first page. 0 if filter has none.
 	FilterTime int64 `protobuf:"varint,23,opt,name=filter_time,json=filterTime,proto3" json:"filter_time,omitempty"`
+	// That of the bounds. It is empty for UTC.
+	TimeZone string `protobuf:"bytes,140,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
 	// If set, a page has only the first hit for each value of this attribute.
 	GroupBy string `protobuf:"bytes,115,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
 	// Only with count_total.
@@ -526,6 +537,13 @@ func (x *SearchRequest) GetFilterTime() int64 {
 		return x.FilterTime
 	}
 	return 0
+}
+
+func (x *SearchRequest) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
 }
 
 func (x *SearchRequest) GetGroupBy() string {
@@ -2223,12 +2241,13 @@ const file_query_proto_rawDesc = "" +
 	"\x05score\x18\x01 \x01(\x01R\x05score\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x19\n" +
 	"\bsort_key\x18\x03 \x01(\fR\asortKey\x12\x16\n" +
-	"\x06groups\x18s \x03(\x06R\x06groups\"D\n" +
+	"\x06groups\x18s \x03(\x06R\x06groups\"l\n" +
 	"\x04Sort\x12\x1c\n" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x1e\n" +
 	"\n" +
 	"descending\x18\x02 \x01(\bR\n" +
-	"descending\"\xde\b\n" +
+	"descending\x12&\n" +
+	"\x04then\x18\x03 \x01(\v2\x12.genswitch.v1.SortR\x04then\"\xfc\b\n" +
 	"\rSearchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
@@ -2263,7 +2282,8 @@ const file_query_proto_rawDesc = "" +
 	"\vfacet_limit\x18\x16 \x01(\rR\n" +
 	"facetLimit\x12\x1f\n" +
 	"\vfilter_time\x18\x17 \x01(\x03R\n" +
-	"filterTime\x12\x19\n" +
+	"filterTime\x12\x1c\n" +
+	"\ttime_zone\x18\x8c\x01 \x01(\tR\btimeZone\x12\x19\n" +
 	"\bgroup_by\x18s \x01(\tR\agroupBy\x12;\n" +
 	"\frange_facets\x18t \x03(\v2\x18.genswitch.v1.RangeFacetR\vrangeFacets\x12,\n" +
 	"\x12max_sampled_groups\x18u \x01(\rR\x10maxSampledGroups\x12#\n" +
@@ -2497,65 +2517,66 @@ var file_query_proto_goTypes = []any{
 }
 var file_query_proto_depIdxs = []int32{
 	24, // 0: genswitch.v1.Statistics.expansion:type_name -> genswitch.v1.Expansion
-	24, // 1: genswitch.v1.SearchRequest.expansion:type_name -> genswitch.v1.Expansion
-	0,  // 2: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
-	1,  // 3: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
-	2,  // 4: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
-	25, // 5: genswitch.v1.SearchRequest.range_facets:type_name -> genswitch.v1.RangeFacet
-	26, // 6: genswitch.v1.HitText.passages:type_name -> genswitch.v1.Passage
-	4,  // 7: genswitch.v1.Hit.reference:type_name -> genswitch.v1.TextReference
-	5,  // 8: genswitch.v1.Hit.text:type_name -> genswitch.v1.HitText
-	27, // 9: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
-	6,  // 10: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
-	0,  // 11: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
-	28, // 12: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
-	7,  // 13: genswitch.v1.SearchResponse.facets:type_name -> genswitch.v1.Facet
-	29, // 14: genswitch.v1.SearchResponse.range_counts:type_name -> genswitch.v1.RangeCounts
-	30, // 15: genswitch.v1.SearchResponse.group_sample:type_name -> genswitch.v1.GroupSample
-	31, // 16: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
-	16, // 17: genswitch.v1.SearchResponse.membership_changes:type_name -> genswitch.v1.MembershipList
-	9,  // 18: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 19: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
-	32, // 20: genswitch.v1.StatisticsRequest.candidates:type_name -> genswitch.v1.CandidateRequest
-	31, // 21: genswitch.v1.StatisticsRequest.principals:type_name -> genswitch.v1.Principals
-	27, // 22: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
-	0,  // 23: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
-	31, // 24: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
-	33, // 25: genswitch.v1.PartitionStatistics.corrections:type_name -> genswitch.v1.Correction
-	11, // 26: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
-	28, // 27: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
-	9,  // 28: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 29: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
-	31, // 30: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
-	18, // 31: genswitch.v1.ScoreRequest.sample:type_name -> genswitch.v1.PageSample
-	3,  // 32: genswitch.v1.CopyHomeRequest.search:type_name -> genswitch.v1.SearchRequest
-	34, // 33: genswitch.v1.HomeCopy.table:type_name -> genswitch.v1.StatisticsTable
-	16, // 34: genswitch.v1.HomeCopy.memberships:type_name -> genswitch.v1.MembershipList
-	17, // 35: genswitch.v1.MembershipList.entries:type_name -> genswitch.v1.MembershipEntry
-	8,  // 36: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
-	28, // 37: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
-	4,  // 38: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
-	20, // 39: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
-	3,  // 40: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
-	5,  // 41: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
-	31, // 42: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
-	22, // 43: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
-	28, // 44: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
-	3,  // 45: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
-	10, // 46: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
-	13, // 47: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
-	21, // 48: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
-	14, // 49: genswitch.v1.Query.CopyHome:input_type -> genswitch.v1.CopyHomeRequest
-	8,  // 50: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
-	12, // 51: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
-	19, // 52: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
-	23, // 53: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	15, // 54: genswitch.v1.Query.CopyHome:output_type -> genswitch.v1.HomeCopy
-	50, // [50:55] is the sub-list for method output_type
-	45, // [45:50] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	2,  // 1: genswitch.v1.Sort.then:type_name -> genswitch.v1.Sort
+	24, // 2: genswitch.v1.SearchRequest.expansion:type_name -> genswitch.v1.Expansion
+	0,  // 3: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
+	1,  // 4: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
+	2,  // 5: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
+	25, // 6: genswitch.v1.SearchRequest.range_facets:type_name -> genswitch.v1.RangeFacet
+	26, // 7: genswitch.v1.HitText.passages:type_name -> genswitch.v1.Passage
+	4,  // 8: genswitch.v1.Hit.reference:type_name -> genswitch.v1.TextReference
+	5,  // 9: genswitch.v1.Hit.text:type_name -> genswitch.v1.HitText
+	27, // 10: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
+	6,  // 11: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
+	0,  // 12: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
+	28, // 13: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
+	7,  // 14: genswitch.v1.SearchResponse.facets:type_name -> genswitch.v1.Facet
+	29, // 15: genswitch.v1.SearchResponse.range_counts:type_name -> genswitch.v1.RangeCounts
+	30, // 16: genswitch.v1.SearchResponse.group_sample:type_name -> genswitch.v1.GroupSample
+	31, // 17: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
+	16, // 18: genswitch.v1.SearchResponse.membership_changes:type_name -> genswitch.v1.MembershipList
+	9,  // 19: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 20: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
+	32, // 21: genswitch.v1.StatisticsRequest.candidates:type_name -> genswitch.v1.CandidateRequest
+	31, // 22: genswitch.v1.StatisticsRequest.principals:type_name -> genswitch.v1.Principals
+	27, // 23: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
+	0,  // 24: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
+	31, // 25: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
+	33, // 26: genswitch.v1.PartitionStatistics.corrections:type_name -> genswitch.v1.Correction
+	11, // 27: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
+	28, // 28: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
+	9,  // 29: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 30: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
+	31, // 31: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
+	18, // 32: genswitch.v1.ScoreRequest.sample:type_name -> genswitch.v1.PageSample
+	3,  // 33: genswitch.v1.CopyHomeRequest.search:type_name -> genswitch.v1.SearchRequest
+	34, // 34: genswitch.v1.HomeCopy.table:type_name -> genswitch.v1.StatisticsTable
+	16, // 35: genswitch.v1.HomeCopy.memberships:type_name -> genswitch.v1.MembershipList
+	17, // 36: genswitch.v1.MembershipList.entries:type_name -> genswitch.v1.MembershipEntry
+	8,  // 37: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
+	28, // 38: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
+	4,  // 39: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
+	20, // 40: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
+	3,  // 41: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
+	5,  // 42: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
+	31, // 43: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
+	22, // 44: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
+	28, // 45: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
+	3,  // 46: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
+	10, // 47: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
+	13, // 48: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
+	21, // 49: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
+	14, // 50: genswitch.v1.Query.CopyHome:input_type -> genswitch.v1.CopyHomeRequest
+	8,  // 51: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
+	12, // 52: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
+	19, // 53: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
+	23, // 54: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	15, // 55: genswitch.v1.Query.CopyHome:output_type -> genswitch.v1.HomeCopy
+	51, // [51:56] is the sub-list for method output_type
+	46, // [46:51] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }

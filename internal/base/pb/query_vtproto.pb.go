@@ -97,6 +97,7 @@ func (m *Sort) CloneVT() *Sort {
 	r := new(Sort)
 	r.Attribute = m.Attribute
 	r.Descending = m.Descending
+	r.Then = m.Then.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -135,6 +136,7 @@ func (m *SearchRequest) CloneVT() *SearchRequest {
 	r.TitleHighlights = m.TitleHighlights
 	r.FacetLimit = m.FacetLimit
 	r.FilterTime = m.FilterTime
+	r.TimeZone = m.TimeZone
 	r.GroupBy = m.GroupBy
 	r.MaxSampledGroups = m.MaxSampledGroups
 	r.QueryVersion = m.QueryVersion
@@ -844,6 +846,9 @@ func (this *Sort) EqualVT(that *Sort) bool {
 	if this.Descending != that.Descending {
 		return false
 	}
+	if !this.Then.EqualVT(that.Then) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -983,6 +988,9 @@ func (this *SearchRequest) EqualVT(that *SearchRequest) bool {
 		}
 	}
 	if this.QueryVersion != that.QueryVersion {
+		return false
+	}
+	if this.TimeZone != that.TimeZone {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2044,6 +2052,16 @@ func (m *Sort) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Then != nil {
+		size, err := m.Then.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.Descending {
 		i--
 		if m.Descending {
@@ -2093,6 +2111,15 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.TimeZone) > 0 {
+		i -= len(m.TimeZone)
+		copy(dAtA[i:], m.TimeZone)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TimeZone)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.QueryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueryVersion))
@@ -4037,6 +4064,10 @@ func (m *Sort) SizeVT() (n int) {
 	if m.Descending {
 		n += 2
 	}
+	if m.Then != nil {
+		l = m.Then.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4161,6 +4192,10 @@ func (m *SearchRequest) SizeVT() (n int) {
 	}
 	if m.QueryVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueryVersion))
+	}
+	l = len(m.TimeZone)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5421,6 +5456,42 @@ func (m *Sort) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Descending = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Then", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Then == nil {
+				m.Then = &Sort{}
+			}
+			if err := m.Then.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6279,6 +6350,38 @@ func (m *SearchRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeZone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeZone = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,10 +16,7 @@ const maxBatchKeyBytes = 16 << 20
 // answer to takeAnswer, and keeps only the hits that can be on the page.
 func (s *Search) scoreInBatches(parts []*part, principals *pb.Principals, takeAnswer func(*pb.SearchResponse) error) (*pb.SearchResponse, error) {
 	// The keys of the first batch may have any size. They are a sample of the others.
-	keyBytes := 0
-	if s.query.Sort != nil {
-		keyBytes = int(s.query.Limit) * attribute.MaxSortKeyBytes
-	}
+	keyBytes := int(s.query.Limit) * attribute.GetMaxSortKeyBytes(s.query.Sort)
 	page := &pb.SearchResponse{}
 	for scoredCount := 0; scoredCount < len(parts); {
 		batch := parts[scoredCount:min(scoredCount+min(s.batchSize, max(maxBatchKeyBytes/(keyBytes+1), 1)), len(parts))]

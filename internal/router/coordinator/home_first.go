@@ -72,7 +72,7 @@ func (s *Search) FindPageFromTable(memory *Memory, guessedGenerationID uint64) (
 // needsBatches reports whether the answers of all partitions together may be too large.
 func (s *Search) needsBatches() bool {
 	q := s.query
-	return q.CountTotal && q.GroupBy != "" || q.Sort != nil && len(s.parts)*int(q.Limit)*attribute.MaxSortKeyBytes > maxBatchKeyBytes
+	return q.CountTotal && q.GroupBy != "" || len(s.parts)*int(q.Limit)*attribute.GetMaxSortKeyBytes(q.Sort) > maxBatchKeyBytes
 }
 
 // isRanked reports whether partitions may skip the matches below a threshold.

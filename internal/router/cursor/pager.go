@@ -107,8 +107,8 @@ func formatCursorScope(query *pb.SearchRequest) string {
 	if query.GroupBy != "" {
 		text += "\xfd" + query.GroupBy
 	}
-	if query.Sort == nil {
-		return text
+	for sort := query.Sort; sort != nil; sort = sort.Then {
+		text += fmt.Sprintf("\xff%s\xff%t", sort.Attribute, sort.Descending)
 	}
-	return fmt.Sprintf("%s\xff%s\xff%t", text, query.Sort.Attribute, query.Sort.Descending)
+	return text
 }

@@ -108,7 +108,10 @@ func checkInvalidLists(t *testing.T, org *organization) {
 		"range_facets.created.ranges has 101 elements":                   buildRequest(client.RangeFacet{Ranges: make([]client.Range, 101)}),
 		"range_facets.created.ranges[0] is an empty object, expected gt": buildRequest(client.RangeFacet{Ranges: make([]client.Range, 1)}),
 		"range_facets.created.ranges[0].lt: the bounds of a range":       buildRequest(client.RangeFacet{Ranges: []client.Range{{GT: 1, LT: "now"}}}),
-		"group_by": {Cursor: org.searchUntilFresh(org.api, grouped).NextCursor},
+		`time_zone is "Berlin"`:                                          {TimeZone: "Berlin"},
+		"sort.then.order":                                                {Sort: &client.Sort{Attribute: "a", Then: &client.Sort{Attribute: "b", Order: "up"}}},
+		"at most two attributes":                                         {Sort: &client.Sort{Attribute: "a", Then: &client.Sort{Attribute: "b", Then: &client.Sort{Attribute: "c"}}}},
+		"group_by":                                                       {Cursor: org.searchUntilFresh(org.api, grouped).NextCursor},
 	} {
 		request.Query, request.User = "*", readerUser
 		_, err := org.api.Search(org.ctx, org.name, request)

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,6 +23,7 @@ func buildListAttributes(i int) client.Attributes {
 		"status": []string{"open", "open", "closed"}[i%3], "tags": []any{"vpn", fmt.Sprint("team", i%4), "vpn", nil},
 		"account": json.Number(fmt.Sprint(1<<60 + i%2)), "secret": "s",
 	}
+	attributes["created"] = time.Date(2024, 2, 29, i, 0, 0, 0, time.UTC).Format(time.RFC3339)
 	if i%5 == 0 {
 		delete(attributes, "status")
 	}
@@ -77,6 +79,7 @@ func checkFacetsAndAttributes(t *testing.T, org *organization) {
 			counts["tags"]["vpn"]++
 			counts["tags"][fmt.Sprint("team", i%4)]++
 			delete(attributes, "tags")
+			delete(attributes, "created")
 			delete(attributes, "secret")
 			attributesByID[formatID(i)] = attributes
 		}
@@ -119,6 +122,7 @@ func checkAttributeScope(t *testing.T, org *organization) {
 			{Query: "*", Attributes: []string{name}}, {Query: "*", Facets: []string{name}},
 			{Query: "*", RangeFacets: map[string]client.RangeFacet{name: {Interval: client.IntervalDay}}}, {Query: "*", GroupBy: name},
 			{Query: "*", Filter: map[string]any{name: "s"}}, {Query: "*", Sort: &client.Sort{Attribute: name}},
+			{Query: "*", Sort: &client.Sort{Attribute: "status", Then: &client.Sort{Attribute: name}}},
 		}
 	}
 	for i, request := range listRequests("secret") {
@@ -157,5 +161,12 @@ func checkSearchCommand(t *testing.T, org *organization) {
 	for _, pattern := range []string{formatID(11) + ` +0.0000 +1152921504606846977 +Re: Printer`, `closed +14\n`, `> 1152921504606846976 +8\n`, `1 of 2, one for each account`} {
 		require.Regexp(t, pattern, output)
 	}
+	// In Los Angeles, March began with the document 32, and its second day with 56.
+	for _, query := range []string{"created:2024-03-01", "created>2024-02 created<2024-03-02"} {
+		output = org.runClientCommand(0, "", "search", query, "--org", org.name, "--user", readerUser, "--time-zone", "America/Los_Angeles", "--limit", "2",
+			"--sort", "account", "--then", "created", "--then-descending", "--range-facets", `{"created": {"interval": "day"}}`)
+		require.Regexp(t, `(?s)`+formatID(54)+`.*`+formatID(52)+`.*2024-03-01T00:00:00-08:00[^\n]* 24\n`, output)
+	}
+	runSearch(2, "--then", "created")
 	runSearch(2, "--range-facets", `{"created": {"intervall": "day"}}`)
 }

@@ -2,7 +2,6 @@ package listing
 
 import (
 	"math"
-	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -95,8 +94,12 @@ func (l *matchList) countRanges(facet *pb.RangeFacet) (*pb.RangeCounts, error) {
 		return l.countPeriods(facet)
 	}
 	result, selected := &pb.RangeCounts{Counts: map[int64]uint64{}}, new(bitset.BitSet)
+	now, err := attribute.GetFilterTime(l.Request)
+	if err != nil {
+		return nil, err
+	}
 	for i, encoded := range facet.Filters {
-		filter, err := attribute.ParseFilter(encoded, time.UnixMilli(l.Request.FilterTime))
+		filter, err := attribute.ParseFilter(encoded, now)
 		if err != nil {
 			return nil, err
 		} else if l.Request.QueryVersion == 2 {

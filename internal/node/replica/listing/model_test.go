@@ -154,8 +154,8 @@ func convertRequest(t testing.TB, request *api.SearchRequest) *pb.SearchRequest 
 		Query: request.Query, Limit: uint32(request.Limit), Filter: encodeJSON(request.Filter), CountTotal: request.Total, Facets: request.Facets,
 		GroupBy: request.GroupBy, Statistics: &pb.Statistics{}, QueryVersion: 3,
 	}
-	if request.Sort != nil {
-		converted.Sort = &pb.Sort{Attribute: request.Sort.Attribute, Descending: request.Sort.Order == api.OrderDescending}
+	for sort, target := request.Sort, &converted.Sort; sort != nil; sort, target = sort.Then, &(*target).Then {
+		*target = &pb.Sort{Attribute: sort.Attribute, Descending: sort.Order == api.OrderDescending}
 	}
 	for name, facet := range request.RangeFacets {
 		next := &pb.RangeFacet{Attribute: name, Interval: facet.Interval, TimeZone: facet.TimeZone, Unit: facet.Unit}

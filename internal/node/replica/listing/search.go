@@ -40,7 +40,7 @@ type matchList struct {
 	matches bitset.BitSet
 	// These are buffers.
 	undecided       bitset.BitSet
-	ties            [maxKeyPartCount]bitset.BitSet
+	tiesByKey       [2][maxKeyPartCount]bitset.BitSet
 	table           hashTable
 	representatives []catalog.Ordinal
 }

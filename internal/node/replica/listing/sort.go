@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
@@ -30,6 +32,12 @@ type pageFiller struct {
 	name   string
 	order  attribute.SortOrder
 	values catalog.AttributeReader
+	ties   *[maxKeyPartCount]bitset.BitSet
+	// afterKey is this attribute's part of the cursor's key, or nil.
+	afterKey []byte
+	// second, unless nil, orders the documents that this attribute leaves tied. Its firstKey is then their key.
+	second              *pageFiller
+	firstKey, joinedKey []byte
 }
 
 // fillPage is search.Options.FillPage. It overwrites l.matches.
@@ -39,10 +47,41 @@ func (l *matchList) fillPage(page search.Page, limit int) error {
 		page.OfferTies(nil, &l.matches)
 		return nil
 	}
-	order := attribute.SortOrder{IsDescending: sort.Descending}
-	f := &pageFiller{l, page, limit, sort.Attribute, order, l.Documents.NewAttributeReader(sort.Attribute)}
-	f.offerInOrder(&l.matches, 0, l.Request.After.GetSortKey())
+	newFiller := func(sort *pb.Sort, index int) *pageFiller {
+		return &pageFiller{matchList: l, page: page, limit: limit, name: sort.Attribute, order: attribute.SortOrder{IsDescending: sort.Descending},
+			values: l.Documents.NewAttributeReader(sort.Attribute), ties: &l.tiesByKey[index]}
+	}
+	f := newFiller(sort, 0)
+	if f.afterKey = l.Request.After.GetSortKey(); sort.Then != nil {
+		f.second = newFiller(sort.Then, 1)
+		f.afterKey, f.second.afterKey = attribute.SplitSortKeys(f.afterKey)
+	}
+	f.offerInOrder(&l.matches, 0, f.afterKey)
 	return l.err
+}
+
+func (f *pageFiller) buildKey(ordinal uint) []byte {
+	return f.order.BuildKey(f.values.GetValue(catalog.Ordinal(ordinal)))
+}
+
+// completeKey returns the key of a hit for that of f's attribute. It is valid until the next call.
+func (f *pageFiller) completeKey(key []byte) []byte {
+	if f.firstKey == nil {
+		return key
+	}
+	f.joinedKey = attribute.JoinSortKeys(f.joinedKey[:0], f.firstKey, key)
+	return f.joinedKey
+}
+
+// offerTies offers documents that all have key, and overwrites them.
+func (f *pageFiller) offerTies(key []byte, documents *bitset.BitSet) {
+	if f.second == nil {
+		f.page.OfferTies(f.completeKey(key), documents)
+	} else if f.second.firstKey = key; bytes.Equal(key, f.afterKey) {
+		f.second.offerInOrder(documents, 0, f.second.afterKey)
+	} else if bytes.Compare(key, f.afterKey) > 0 {
+		f.second.offerInOrder(documents, 0, nil)
+	}
 }
 
 // offerInOrder offers documents until the page is full, and overwrites them. Their keys, and afterKey unless that is nil, are equal before partIndex.
@@ -51,7 +90,7 @@ func (f *pageFiller) offerInOrder(documents *bitset.BitSet, partIndex int, after
 		f.offerEach(documents.AppendTo(nil))
 		return
 	} else if key := f.findCommonKey(documents, partIndex); key != nil {
-		f.page.OfferTies(key, documents)
+		f.offerTies(key, documents)
 		return
 	} else if partIndex == maxKeyPartCount {
 		f.offerEach(documents.AppendTo(nil))
@@ -108,7 +147,11 @@ func (f *pageFiller) findCommonKey(documents *bitset.BitSet, partIndex int) []by
 
 func (f *pageFiller) offerEach(ordinals []uint) {
 	for i := 0; i < len(ordinals) && f.err == nil; i++ {
-		f.page.OfferDocument(f.order.BuildKey(f.values.GetValue(catalog.Ordinal(ordinals[i]))), search.Ordinal(ordinals[i]))
+		last, key := f, f.buildKey(ordinals[i])
+		if f.second != nil {
+			last, f.second.firstKey, key = f.second, key, f.second.buildKey(ordinals[i])
+		}
+		f.page.OfferDocument(last.completeKey(key), search.Ordinal(ordinals[i]))
 		f.addDocumentWork(catalog.Ordinal(ordinals[i]))
 	}
 }

@@ -3,7 +3,6 @@ package query
 import (
 	"errors"
 	"math"
-	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
@@ -125,7 +124,11 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	}
 	subject := getSubject()
 	answer.OmitsAwaitingDocuments = v.Catalog.HasAwaitingDocument(subject)
-	filter, err := w.query.ParseFilter(request.Filter, time.UnixMilli(request.FilterTime))
+	now, err := attribute.GetFilterTime(request)
+	if err != nil {
+		return err
+	}
+	filter, err := w.query.ParseFilter(request.Filter, now)
 	if err != nil {
 		return err
 	} else if fault.IsInjected(fault.IgnoreFilters) {

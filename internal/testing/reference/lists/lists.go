@@ -46,6 +46,7 @@ func ComputeAnswer(request *api.SearchRequest, matches []Match) Answer {
 		answer.RangeCounts[name] = countKeys(matches, name, newRangeLister(facet))
 	}
 	if request.Sort != nil {
+		slices.SortFunc(matches, func(left, right Match) int { return strings.Compare(left.ID, right.ID) })
 		sortMatches(matches, request.Sort)
 	}
 	hasHit := map[string]bool{}
@@ -71,7 +72,11 @@ func countKeys[Key cmp.Ordered](matches []Match, name string, listKeys func(valu
 	return counts
 }
 
+// sortMatches keeps the order of ties.
 func sortMatches(matches []Match, sort *api.Sort) {
+	if sort.Then != nil {
+		sortMatches(matches, sort.Then)
+	}
 	compareDirected := compareScalars
 	if sort.Order == api.OrderDescending {
 		compareDirected = func(left, right *scalar) int { return compareScalars(right, left) }
@@ -84,16 +89,16 @@ func sortMatches(matches []Match, sort *api.Sort) {
 			}
 		}
 	}
-	slices.SortFunc(matches, func(left, right Match) int {
+	slices.SortStableFunc(matches, func(left, right Match) int {
 		switch leftFirst, rightFirst := firstByID[left.ID], firstByID[right.ID]; {
 		case leftFirst == rightFirst:
-			return strings.Compare(left.ID, right.ID)
+			return 0
 		case leftFirst == nil:
 			return 1
 		case rightFirst == nil:
 			return -1
 		default:
-			return cmp.Or(compareDirected(leftFirst, rightFirst), strings.Compare(left.ID, right.ID))
+			return compareDirected(leftFirst, rightFirst)
 		}
 	})
 }

@@ -100,8 +100,8 @@ func drawFilter(random *rand.Rand, depth int) map[string]any {
 func DrawRequest(random *rand.Rand) api.SearchRequest {
 	drawName := func() string { return selectOne(random, attributeNames...) }
 	request := api.SearchRequest{Filter: drawFilter(random, 2), Limit: selectOne(random, 1, 5, 40, 300), Total: random.IntN(2) == 0, FacetLimit: 10_000}
-	if random.IntN(3) > 0 {
-		request.Sort = &api.Sort{Attribute: drawName(), Order: selectOne(random, api.OrderAscending, api.OrderDescending)}
+	for range random.IntN(3) {
+		request.Sort = &api.Sort{Attribute: drawName(), Order: selectOne(random, api.OrderAscending, api.OrderDescending), Then: request.Sort}
 	}
 	if random.IntN(2) == 0 {
 		request.GroupBy = selectOne(random, "ticket", drawName())
