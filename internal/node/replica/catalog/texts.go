@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -39,6 +40,16 @@ func (o *Org) FindTextHint(key store.TextKey) store.TextHint {
 		return o.textHints.getHint(ordinal)
 	}
 	return 0
+}
+
+// GetTextHint is FindTextHint for a caller that knows the ordinal, which saves the cache misses of the index.
+func (o *Org) GetTextHint(ordinal Ordinal, textTimestamp keyspace.Timestamp) store.TextHint {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if uint32(ordinal) >= o.documents.length || o.documents.getValue(uint32(ordinal)).getTextTimestamp() != textTimestamp {
+		return 0
+	}
+	return o.textHints.getHint(ordinal)
 }
 
 // setTextHint ignores a superseded text. o may be nil.

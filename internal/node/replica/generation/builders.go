@@ -14,7 +14,8 @@ const (
 	// An unused builder or worker keeps its analysis cache and buffers for these times.
 	builderIdleTimeout = 20 * time.Second
 	workerIdleTimeout  = 5 * time.Second
-	// A worker keeps the buffers of its largest input, so one above maxReusedWorkerBytes, or far above its budget, is stopped.
+	// A worker keeps the buffers of its largest input, so one far above its budget is stopped. Edits may keep a worker in use without
+	// end, so above idle priority it is also stopped beyond maxReusedWorkerBytes. The largest units of a build need more than that.
 	maxReusedWorkerBytes = 384 << 20
 	// The idle builders of this process take at most 1/builderMemoryDivisor of the memory limit. A builder that keeps more than
 	// its core's share of that is discarded.
@@ -95,7 +96,7 @@ func (ix *Index) runWorker(priority builder.Priority, use func(*builder.Worker) 
 	}
 	err = use(worker)
 	residentBytes := int64(worker.GetResidentBytes())
-	if err != nil || residentBytes > min(maxReusedWorkerBytes, pressure.GetWorkerBytes()*3/2) {
+	if err != nil || residentBytes > pressure.GetWorkerBytes()*3/2 || priority != builder.IdlePriority && residentBytes > maxReusedWorkerBytes {
 		worker.Stop()
 		return err
 	}

@@ -23,7 +23,7 @@ const (
 	// a partition with work for minLargestPieceCount of them repays the page faults of the larger workers.
 	largePieceBytes      = 32 << 20
 	maxPieceBytes        = 128 << 20
-	minLargestPieceCount = 32
+	minLargestPieceCount = 16
 	// documentOverheadBytes is the cost of a document beyond its text.
 	documentOverheadBytes = 64
 	// passCost is the scheduling cost of a pass of any size, so that all partitions of a node end together.
@@ -206,8 +206,7 @@ func (p unitPart) listTexts(freeBytes *int64) []store.HintedText {
 		yielder.Yield()
 		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && *freeBytes > 0 {
 			order = append(order, uint64(view.GetAudienceKey(ordinal))<<32|uint64(len(texts)))
-			key := view.GetTextKey(entry)
-			texts = append(texts, store.HintedText{Key: key, Hint: p.org.GetCatalog().FindTextHint(key)})
+			texts = append(texts, store.HintedText{Key: view.GetTextKey(entry), Hint: p.org.GetCatalog().GetTextHint(ordinal, entry.TextTimestamp)})
 			*freeBytes -= GetCost(entry)
 		}
 	}
