@@ -43,10 +43,9 @@ type Yielder struct {
 	// SleepFactor makes a loop that nothing waits for also sleep that many times as long as it runs, even on an idle machine.
 	SleepFactor int
 
-	callCount     int
-	pollTime      time.Time
-	start         threadSample
-	sleepDuration time.Duration
+	callCount int
+	pollTime  time.Time
+	start     threadSample
 }
 
 // threadSample is the state of the calling thread at one time.
@@ -79,7 +78,6 @@ func (y *Yielder) Yield() {
 		for time.Since(end.time) < maxYieldSleep && hasWaitingGoroutines() {
 			time.Sleep(minSleep)
 		}
-		y.sleepDuration += time.Since(end.time)
 		end = sampleThread()
 	}
 	y.start = end
@@ -96,9 +94,6 @@ func (y *Yielder) waitForPollIfDue() {
 	}
 	y.pollTime = time.Now().Add(min(max(pollInterval, time.Since(start)/pollWaitDivisor), sliceDuration))
 }
-
-// GetSleepDuration returns the total time that Yield has slept.
-func (y *Yielder) GetSleepDuration() time.Duration { return y.sleepDuration }
 
 func computeSleep(start, end threadSample) time.Duration {
 	if start.thread != end.thread {

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/bits-and-blooms/bitset"
 	"github.com/zeebo/xxh3"
@@ -36,6 +37,8 @@ type audit struct {
 	summary *storeSummary
 	// failedOrgs is nil except in a self-audit. The indexes of its organizations are not compared, and it gets those that differ.
 	failedOrgs map[string]bool
+	// indexer runs the steps in parallel. If it is nil, they run in turn on the caller's goroutine.
+	indexer *generation.Indexer
 
 	documents, permissions mismatchList
 	permissionsDigest      catalog.Digest
@@ -66,58 +69,110 @@ func (l *mismatchList) String() string {
 	return strings.Join(l.listed, "; ")
 }
 
+// compareAll reads the catalog, the store and each generation in steps that are independent of each other.
 func (a *audit) compareAll(ctx context.Context) error {
-	enforced := map[string]catalog.Digests{}
-	for name, view := range a.views {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		enforced[name] = view.ComputeDigests()
-	}
-	stored, isFullScan, err := a.digestStore(ctx)
-	for name, expected := range stored {
-		if !isFullScan && enforced[name] != *expected {
-			// Only rows that were read at the record may fail an audit.
-			a.summary = nil
-			stored, _, err = a.digestStore(ctx)
-			break
-		}
-	}
-	for name, expected := range stored {
-		if err = cmp.Or(err, ctx.Err()); err == nil {
-			err = a.compareOrg(ctx, name, enforced[name], *expected)
-		}
-	}
-	return cmp.Or(err, ctx.Err(), a.segmentDamage)
-}
-
-// compareOrg takes the digests of an organization in the catalog and in the store.
-func (a *audit) compareOrg(ctx context.Context, name string, actual, expected catalog.Digests) error {
-	view := cmp.Or(a.views[name], catalog.GetEmptyView())
-	if actual != expected {
-		a.isCatalogDamaged = true
-		return a.describeCatalogDamage(name, view, actual, expected)
-	}
-	if org := a.state.catalog.GetOrg(name); org != nil && !a.failedOrgs[name] {
-		for i, g := range a.generations {
-			index := g.GetIndex(name)
-			if slices.ContainsFunc(a.generations[:i], func(compared *composite.Generation) bool { return compared.GetIndex(name) == index }) {
-				continue
+	var stored map[string]*catalog.Digests
+	var isFullScan bool
+	var err error
+	enforced, differingOrgs := map[string]catalog.Digests{}, make([]map[string]bool, len(a.generations))
+	steps := []func(){
+		func() { stored, isFullScan, err = a.digestStore(ctx) },
+		func() {
+			for name, view := range a.views {
+				if ctx.Err() == nil {
+					enforced[name] = view.ComputeDigests()
+				}
 			}
-			pinned := index.PinIndex(org)
-			mismatched := a.compareGeneration(ctx, index.GetSettings().Name, pinned.Index, org, view)
-			damage := reportDamagedSegments(index, org, pinned.Index)
-			if pinned.Release(); damage != nil {
-				a.segmentDamage = damage
-			} else if len(mismatched) > 0 {
-				index.ReindexDocuments(org, mismatched)
-				if a.failedOrgs != nil {
-					a.failedOrgs[name] = true
+		},
+	}
+	for i := range a.generations {
+		steps = append(steps, func() { differingOrgs[i] = a.findDifferingOrgs(ctx, i) })
+	}
+	a.runSteps(steps...)
+	a.runSteps(func() {
+		for name, expected := range stored {
+			if !isFullScan && enforced[name] != *expected {
+				// Only rows that were read at the record may fail an audit.
+				a.summary = nil
+				stored, _, err = a.digestStore(ctx)
+				break
+			}
+		}
+		for name, expected := range stored {
+			switch err = cmp.Or(err, ctx.Err()); {
+			case err != nil:
+			case enforced[name] != *expected:
+				a.isCatalogDamaged = true
+				err = a.describeCatalogDamage(name, cmp.Or(a.views[name], catalog.GetEmptyView()), enforced[name], *expected)
+			default:
+				for i, g := range a.generations {
+					if differingOrgs[i][name] {
+						a.repairIndex(ctx, g.GetIndex(name), name)
+					}
 				}
 			}
 		}
+	})
+	return cmp.Or(err, ctx.Err(), a.segmentDamage)
+}
+
+// runSteps returns when all of steps have.
+func (a *audit) runSteps(steps ...func()) {
+	var size catalog.Size
+	for _, view := range a.views {
+		size.Add(view.Size)
 	}
-	return nil
+	var running sync.WaitGroup
+	defer running.Wait()
+	for _, step := range steps {
+		if a.indexer == nil {
+			step()
+		} else {
+			running.Go(func() { a.indexer.RunAuditStep(size.DocumentCount, step) })
+		}
+	}
+}
+
+// findDifferingOrgs changes nothing, since the catalog with which it compares a generation may be damaged.
+// It omits the indexes that an earlier generation shares.
+func (a *audit) findDifferingOrgs(ctx context.Context, generationIndex int) map[string]bool {
+	differing, probe := map[string]bool{}, &audit{checkpoint: a.checkpoint}
+	probe.yielder.SleepFactor = a.yielder.SleepFactor
+	for name, view := range a.views {
+		org, index := a.state.catalog.GetOrg(name), a.generations[generationIndex].GetIndex(name)
+		isShared := func(compared *composite.Generation) bool { return compared.GetIndex(name) == index }
+		if org == nil || a.failedOrgs[name] || ctx.Err() != nil || slices.ContainsFunc(a.generations[:generationIndex], isShared) {
+			continue
+		}
+		pinned := index.PinIndex(org)
+		isDifferent := len(probe.compareGeneration(ctx, "", pinned.Index, org, view)) > 0
+		for compared := range pinned.Index.GetSegments() {
+			isDifferent = isDifferent || compared.GetCorruption() != nil
+		}
+		if pinned.Release(); isDifferent {
+			differing[name] = true
+		}
+	}
+	return differing
+}
+
+// repairIndex lists the differences between an organization's intact catalog and index, and has those documents indexed again.
+func (a *audit) repairIndex(ctx context.Context, index *generation.Index, name string) {
+	org := a.state.catalog.GetOrg(name)
+	if org == nil {
+		return
+	}
+	pinned := index.PinIndex(org)
+	mismatched := a.compareGeneration(ctx, index.GetSettings().Name, pinned.Index, org, a.views[name])
+	damage := reportDamagedSegments(index, org, pinned.Index)
+	if pinned.Release(); damage != nil {
+		a.segmentDamage = damage
+	} else if len(mismatched) > 0 {
+		index.ReindexDocuments(org, mismatched)
+		if a.failedOrgs != nil {
+			a.failedOrgs[name] = true
+		}
+	}
 }
 
 // reportDamagedSegments returns an error if the comparison with indexed is void, because a segment has failed its checksum.
