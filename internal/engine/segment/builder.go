@@ -55,6 +55,9 @@ func NewBuilder(scheme *analysis.Scheme) *Builder {
 	return b
 }
 
+// SetStepHook makes Finish call onStep after each of its steps, most of which take microseconds.
+func (b *Builder) SetStepHook(onStep func()) { b.inverter.onStep = onStep }
+
 // IsFull reports whether the batch should end to keep the process within about maxMemoryBytes, or to bound the memory of
 // its terms. Finish then discards them.
 func (b *Builder) IsFull(maxMemoryBytes int64) bool {
@@ -144,7 +147,9 @@ func (b *Builder) Finish() *Segment {
 		panic(fmt.Sprintf("segment: batch is too large: %v", err))
 	}
 	if b.analyzer.TrimCache(); hasLargeRuns {
+		onStep := b.inverter.onStep
 		*b = *NewBuilder(b.scheme)
+		b.SetStepHook(onStep)
 	}
 	return s
 }
@@ -174,6 +179,9 @@ func (b *Builder) visitTerms(source *inverter, analyzer *analysis.Analyzer, visi
 		b.sorter.loadTexts(texts[:len(part)])
 		for i, end := range ends[:len(part)] {
 			visit(texts[i], positions[start:end])
+			if end-start >= uint32(len(texts)) || i == 0 {
+				source.finishStep()
+			}
 			start = end
 		}
 	}

@@ -36,6 +36,14 @@ type inverter struct {
 	counts    []uint32
 	terms     []analysis.TermID
 	positions []uint32
+	// onStep, unless it is nil, is Builder.SetStepHook's.
+	onStep func()
+}
+
+func (v *inverter) finishStep() {
+	if v.onStep != nil {
+		v.onStep()
+	}
 }
 
 // addField appends the tokens of field, each followed by its variants. start is added to their positions.
@@ -122,6 +130,7 @@ func (v *inverter) countTerms(termCount int) []analysis.TermID {
 	if len(v.fullBlocks) > 0 || len(v.occurrences) >= termCount {
 		for _, block := range v.fullBlocks {
 			countOccurrences(block, counts)
+			v.finishStep()
 		}
 		countOccurrences(v.occurrences, counts)
 		v.terms = resize(v.terms[:0], termCount)
@@ -177,6 +186,7 @@ func (v *inverter) groupBlock(block []occurrence, position uint32) uint32 {
 		assignIndexes(part, v.counts, indexes[:len(part)])
 		prefetchElements(v.positions, indexes[:len(part)])
 		position = storePositions(part, indexes[:len(part)], v.positions, position)
+		v.finishStep()
 	}
 	return position
 }

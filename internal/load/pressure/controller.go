@@ -53,6 +53,8 @@ type State struct {
 	WindowBytes float64
 	// WorkerLimit is the number of single-threaded worker processes that may run.
 	WorkerLimit int
+	// FreeCoreCount is the recent mean of the cores that work at normal priority has left.
+	FreeCoreCount float64
 	// IsPaging means that searches have recently read their indexes from the disk.
 	IsPaging bool
 	Memory   MemoryState
@@ -107,7 +109,7 @@ func newController(filesystem vfs.FS, directory string, coreCount int, readSyste
 		copies: newCopyBudget(), window: newWindowBudget(coreCount),
 	}
 	c.backgroundSlots = make(chan struct{}, max(1, coreCount/2))
-	c.state.Store(&State{})
+	c.state.Store(&State{FreeCoreCount: float64(coreCount)})
 	c.updateState()
 	return c
 }
@@ -152,6 +154,7 @@ func (c *Controller) updateState() {
 	next.NetworkBytesPerSecond = c.copies.adjustRate(waits, time.Now())
 	next.WorkerLimit = c.adjustWorkerLimit(system.throttleCount > c.system.throttleCount)
 	next.WorkerLimit = min(next.WorkerLimit, next.Memory.workerLimit)
+	next.FreeCoreCount = c.averageFreeCores(previous.FreeCoreCount, system)
 	next.Space, _ = diskspace.Measure(c.filesystem, c.directory)
 	c.system = system
 	c.state.Store(&next)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
@@ -204,4 +205,20 @@ func TestCopiesUseMostOfALinkWithoutDelayingRequests(t *testing.T) {
 			t.Errorf("copies used %.2f of the link and a request waited %s, expected at least 0.7 and at most %s", share, meanWait, 2*copyPacing.tolerance)
 		}
 	})
+}
+
+func TestIdleWorkerLimitFollowsTheFreeCores(t *testing.T) {
+	var system systemCounters
+	c := newController(vfs.NewMem(), "/", 8, func() systemCounters { return system })
+	require.Equal(t, 8, c.GetIdleWorkerLimit(), "without the times of the cores")
+	for _, phase := range []struct {
+		freeCoreCount float64
+		expected      int
+	}{{0.9, 3}, {2.4, 6}, {7, 8}} {
+		for range 100 {
+			system.freeSeconds, system.coreSeconds = system.freeSeconds+phase.freeCoreCount/10, system.coreSeconds+0.8
+			c.updateState()
+		}
+		require.Equal(t, phase.expected, c.GetIdleWorkerLimit(), "freeCoreCount=%g", phase.freeCoreCount)
+	}
 }

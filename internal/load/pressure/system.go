@@ -1,6 +1,9 @@
 package pressure
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// PagingConcurrencyFactor multiplies the number of concurrent searches of a paging node, most of which wait for the disk.
@@ -14,19 +17,46 @@ const (
 
 	// An interval without throttling raises the worker limit by workerGrowthStep.
 	workerGrowthStep = 1.0 / 30
+	// The times of the cores take 0.2 ms to read, so they are sampled in one of coreSamplePeriod intervals, with the weight freeCoreGain.
+	coreSamplePeriod, freeCoreGain = 5, 0.25
 )
 
-// systemCounters are totals since the start of the process's cgroups.
-type systemCounters struct{ throttleCount int64 }
+// systemCounters are totals since the start of the process's cgroups, or of the machine.
+type systemCounters struct {
+	throttleCount int64
+	// freeSeconds is the part of coreSeconds in which the process's cores were idle or ran at a low priority.
+	freeSeconds, coreSeconds float64
+}
 
 func newSystemReader() func() systemCounters {
 	paths := findCgroupFiles("/", "cpu", "cpu.stat")
-	return func() (counters systemCounters) {
+	var counters systemCounters
+	readCount := 0
+	return func() systemCounters {
+		counters.throttleCount = 0
 		for _, path := range paths {
 			counters.throttleCount += readCounters(path, "nr_throttled ")
 		}
+		if readCount++; readCount%coreSamplePeriod == 1 {
+			counters.freeSeconds, counters.coreSeconds = readCoreSeconds()
+		}
 		return counters
 	}
+}
+
+// averageFreeCores returns previous if system has no new sample.
+func (c *Controller) averageFreeCores(previous float64, system systemCounters) float64 {
+	if seconds := system.coreSeconds - c.system.coreSeconds; seconds > 0 {
+		return previous + freeCoreGain*(float64(c.coreCount)*(system.freeSeconds-c.system.freeSeconds)/seconds-previous)
+	}
+	return previous
+}
+
+// GetIdleWorkerLimit returns the number of idle-priority workers that use up the free cores, which come and go. Further workers would
+// only take more memory, and make each unit of a build take longer.
+func (c *Controller) GetIdleWorkerLimit() int {
+	state := c.state.Load()
+	return min(state.WorkerLimit, int(math.Ceil(2*max(state.FreeCoreCount, 0)))+1)
 }
 
 // adjustWorkerLimit matters only under a CPU quota, against which SCHED_IDLE does nothing: workers that run at once

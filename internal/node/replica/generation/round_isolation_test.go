@@ -166,7 +166,7 @@ func TestEditsDoNotChangeTheProgressOfABuild(t *testing.T) {
 
 func TestQueueDelayIsTheWaitOfTheNextJob(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
-		s := startScheduler(1, func() int { return 1 })
+		s := startScheduler(1, func() int { return 1 }, func() int { return 1 })
 		defer s.close()
 		for i := range 10 {
 			s.submitJob(job{class: roundClass, flow: fmt.Sprint(i), run: func() { time.Sleep(time.Second) }})

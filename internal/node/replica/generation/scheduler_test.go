@@ -25,7 +25,7 @@ func submitTimedJob(s *scheduler, flow string, cost int64, done *sync.WaitGroup,
 func TestLargeDocumentsOfManyOrganizationsAreBoundedAndDoNotDelayASmallTask(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		const coreCount = 6
-		s := startScheduler(coreCount, func() int { return coreCount })
+		s := startScheduler(coreCount, func() int { return coreCount }, func() int { return coreCount })
 		defer s.close()
 		var done sync.WaitGroup
 		var maxCost int64
@@ -43,7 +43,7 @@ func TestLargeDocumentsOfManyOrganizationsAreBoundedAndDoNotDelayASmallTask(t *t
 
 func TestOrganizationsGetEqualSharesWhateverTheirTaskSizes(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
-		s := startScheduler(4, func() int { return 1 })
+		s := startScheduler(4, func() int { return 1 }, func() int { return 1 })
 		defer s.close()
 		var done sync.WaitGroup
 		var lead, maxLead int64
@@ -80,7 +80,7 @@ func TestQueuedLargeTasksRefuseOnlyLargeTexts(t *testing.T) {
 func TestScansGetWorkersInProportionToTheirText(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		const coreCount = 16
-		s := startScheduler(coreCount, func() int { return coreCount })
+		s := startScheduler(coreCount, func() int { return coreCount }, func() int { return coreCount })
 		defer s.close()
 		released := make(chan struct{})
 		defer close(released)

@@ -16,7 +16,8 @@ import (
 // any. Pinning each to a core of its own recovers about a tenth of the cores (journal/faster-rebuild.md).
 const (
 	pinInterval = 100 * time.Millisecond
-	// A pinned worker that gets less of an interval than minPinnedShare is released for the next, so that it can leave a busy core.
+	// A pinned worker that gets less of an interval than minPinnedShare is released for ten, so that it can leave a busy core. On a
+	// busy machine, pinning gains nothing and delays requests (journal/worker-yield.md).
 	minPinnedShare = 0.4
 	maxCoreCount   = 1024
 )
@@ -26,7 +27,7 @@ func startPinning(processID int) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var pinning sync.WaitGroup
 	pinning.Go(func() {
-		for pinUntilStarved(ctx, processID); ctxtime.TrySleep(ctx, pinInterval); {
+		for pinUntilStarved(ctx, processID); ctxtime.TrySleep(ctx, 10*pinInterval); {
 			pinUntilStarved(ctx, processID)
 		}
 	})

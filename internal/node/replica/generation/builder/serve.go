@@ -33,12 +33,17 @@ type server struct {
 	output       *segment.FileWriter
 	returnedFile *bytes.Buffer
 	mergeInput   []byte
+	// yield lets other processes run.
+	yield func()
 }
 
 // Serve is the main loop of a worker process. It returns nil at the end of input.
-func Serve(input io.Reader, output io.Writer) error {
+func Serve(input io.Reader, output io.Writer, priority Priority) error {
 	reader, replies := frame.NewReader(bufio.NewReaderSize(input, pipeBufferBytes)), bufio.NewWriter(output)
-	var s server
+	s := server{yield: func() {}}
+	if priority == IdlePriority {
+		s.yield = newCoreYielder()
+	}
 	for {
 		var command pb.BuilderCommand
 		if err := reader.ReadMessage(&command); errors.Is(err, io.EOF) {
@@ -81,6 +86,7 @@ func (s *server) applyCommand(command *pb.BuilderCommand) error {
 			return err
 		}
 		s.scheme, s.builder = string(command.Scheme), New(scheme)
+		s.builder.SetStepHook(s.yield)
 	}
 	if command.MergeInputBytes > maxMergeBytesBesideBuilder && s.builder != nil {
 		s.scheme, s.builder = "", nil
@@ -122,6 +128,7 @@ func (s *server) addText(org string, text Text) error {
 		}
 		s.org = org
 	}
+	s.yield()
 	return s.builder.AddText(text)
 }
 

@@ -18,7 +18,7 @@ func SimulateWorkers() {
 		commandReader, commandWriter := io.Pipe()
 		replyReader, replyWriter := io.Pipe()
 		go func() {
-			err := Serve(commandReader, delayedWriter{replyWriter})
+			err := Serve(commandReader, delayedWriter{replyWriter}, NormalPriority)
 			_, _ = commandReader.CloseWithError(err), replyWriter.CloseWithError(err) // They never fail.
 		}()
 		return &Worker{

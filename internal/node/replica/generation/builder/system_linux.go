@@ -21,6 +21,7 @@ const pipeCapacityBytes = 1 << 20
 const (
 	hugePageHeapBytes = 512 << 20
 	timerSlack        = 5 * time.Millisecond
+	yieldInterval     = 150 * time.Microsecond
 )
 
 // getExecutable names the running program, even if its file has since been replaced by an upgrade.
@@ -52,6 +53,19 @@ func lowerPriority(processID int, priority Priority) error {
 	}
 	setAttributes := func(id int) error { return unix.SchedSetAttr(id, &attributes, 0) }
 	return errors.Join(visitThreads(processID, setAttributes), visitThreads(processID, setAttributes))
+}
+
+// newCoreYielder returns a function that offers the core to other processes, at most once in each yieldInterval. SCHED_IDLE ranks a
+// worker only within its cgroup or session. A proxy or a router in another one would wait for the end of the worker's time slice,
+// at each hop of each request (journal/worker-yield.md).
+func newCoreYielder() func() {
+	start, dueDuration := time.Now(), time.Duration(0)
+	return func() {
+		if time.Since(start) >= dueDuration {
+			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
+			dueDuration = time.Since(start) + yieldInterval
+		}
+	}
 }
 
 // visitThreads ignores the threads that exit meanwhile.

@@ -29,6 +29,8 @@ func lowerPriority(processID int, priority Priority) error {
 
 func requestHugePages() {}
 
+func newCoreYielder() func() { return func() {} }
+
 func growPipe(io.Closer) {}
 
 func raiseOutOfMemoryScore() {}
