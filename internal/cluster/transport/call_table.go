@@ -24,31 +24,37 @@ type runningCall struct {
 // Deadline implements context.Context.
 func (c *runningCall) Deadline() (time.Time, bool) { return c.deadline, !c.deadline.IsZero() }
 
-// callTable holds the running calls of one link. They share one timer, and are not registered with a parent context.
+// callKey identifies a call among those of all links.
+type callKey struct {
+	link *Link
+	id   uint64
+}
+
+// callTable holds the running calls of a server. They share one timer, and are not registered with a parent context.
 type callTable struct {
 	mutex sync.Mutex
-	calls map[uint64]*runningCall
+	calls map[callKey]*runningCall
 	// expiryTimer is nil while it is not running.
 	expiryTimer *time.Timer
 }
 
 // addCall sets the context of call.
-func (t *callTable) addCall(call *runningCall) {
+func (t *callTable) addCall(link *Link, call *runningCall) {
 	call.Context, call.cancel = context.WithCancel(WithTokenCheck(context.Background(), call.TokenCheck))
 	if call.TimeoutNanoseconds > 0 {
 		call.deadline = time.Now().Add(time.Duration(call.TimeoutNanoseconds))
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.calls[call.Id] = call; t.expiryTimer == nil {
+	if t.calls[callKey{link, call.Id}] = call; t.expiryTimer == nil {
 		t.expiryTimer = time.AfterFunc(expiryInterval, t.cancelExpiredCalls)
 	}
 }
 
-func (t *callTable) cancelCall(id uint64) {
+func (t *callTable) cancelCall(key callKey) {
 	t.mutex.Lock()
-	call := t.calls[id]
-	delete(t.calls, id)
+	call := t.calls[key]
+	delete(t.calls, key)
 	t.mutex.Unlock()
 	if call != nil {
 		call.cancel()
@@ -69,12 +75,13 @@ func (t *callTable) cancelExpiredCalls() {
 	}
 }
 
-// cancelAllCalls must follow the last addCall.
-func (t *callTable) cancelAllCalls() {
+// cancelCallsOf must follow the last addCall for link.
+func (t *callTable) cancelCallsOf(link *Link) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, call := range t.calls {
-		call.cancel()
+	for key, call := range t.calls {
+		if key.link == link {
+			call.cancel()
+		}
 	}
-	clear(t.calls)
 }

@@ -77,7 +77,7 @@ type forwardedConnection struct {
 
 func (c forwardedConnection) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
 	call := &pb.MultiplexedCall{Method: method, ForwardNodeId: c.nodeID, ForwardTraffic: int32(c.traffic)}
-	return c.proxy.sendCall(ctx, call, request.(Message), response.(Message))
+	return c.proxy.runCall(ctx, call, request.(Message), response.(Message))
 }
 
 func (forwardedConnection) NewStream(

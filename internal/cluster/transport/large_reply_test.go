@@ -21,12 +21,13 @@ func TestLargeRepliesNeitherFillNorCloseTheirLink(t *testing.T) {
 			contexts <- ctx
 			return response, nil
 		}
-		e := (&multiplexer{methods: map[string]unaryMethod{"read": {handler: handler}}}).newExchange(newLink(t.Context()))
-		defer e.calls.cancelAllCalls()
+		e := (&multiplexer{methods: map[string]unaryMethod{"read": {handler: handler}}, calls: callTable{calls: map[callKey]*runningCall{}}}).newExchange(newLink(t.Context()))
+		defer e.calls.cancelCallsOf(e.link)
 		defer e.link.Close()
 		for id := range uint64(callCount) {
 			call := &runningCall{MultiplexedCall: pb.MultiplexedCall{Id: id, Method: "read"}}
-			e.calls.addCall(call)
+			e.calls.addCall(e.link, call)
+			e.handlers.Add(1)
 			go e.answerCall(call)
 		}
 		synctest.Wait()

@@ -31,11 +31,64 @@ type multiplexedConnection struct {
 // callLink is one link and the calls that wait for a reply on it.
 type callLink struct {
 	*Link
+	address string
 
 	mutex  sync.Mutex
 	lastID uint64
 	// waiting is nil once the link has ended.
-	waiting map[uint64]chan *pb.MultiplexedReply
+	waiting map[uint64]awaitedReply
+}
+
+// awaitedReply is the destination of a call's reply.
+type awaitedReply struct {
+	response Message
+	onEnd    func(error)
+}
+
+// PendingCall is a call of StartCall. The zero value has ended.
+type PendingCall struct {
+	link *callLink
+	id   uint64
+	// cancel is set instead for a call that has a goroutine.
+	cancel context.CancelFunc
+}
+
+// callStarter is a connection that can send request without a goroutine, if isStarted.
+type callStarter interface {
+	startCall(ctx context.Context, method string, request Message, awaited awaitedReply) (_ PendingCall, isStarted bool)
+}
+
+// StartCall is connection.Invoke without a wait. On a connection of DialMultiplexed it starts no goroutine, which would cost as much
+// as the call. It takes the deadline and the token check from ctx, but only Cancel or the end of the link is sure to end the call.
+//
+// onEnd runs once, when response is set or the call has failed, unless Cancel prevents that. It may run before StartCall returns, or
+// on the goroutine that reads the link, and so must not block.
+func StartCall(ctx context.Context, connection grpc.ClientConnInterface, method string, request, response Message, onEnd func(error)) PendingCall {
+	if starter, isStarter := connection.(callStarter); isStarter {
+		if pending, isStarted := starter.startCall(ctx, method, request, awaitedReply{response, onEnd}); isStarted {
+			return pending
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		onEnd(connection.Invoke(ctx, method, request, response))
+	}()
+	return PendingCall{cancel: cancel}
+}
+
+// Cancel ends the call and its handler. If it returns false, onEnd has run or will run soon.
+func (p PendingCall) Cancel() (isEndPrevented bool) {
+	if p.cancel != nil {
+		p.cancel()
+	}
+	if p.link == nil || p.link.takeAwaitedReply(p.id).onEnd == nil {
+		return false
+	}
+	if p.link.QueueMessage(&pb.MultiplexedCall{Id: p.id}) {
+		p.link.Flush()
+	}
+	return true
 }
 
 // Invoke implements grpc.ClientConnInterface. It ignores metadata.
@@ -44,51 +97,60 @@ func (c *multiplexedConnection) Invoke(ctx context.Context, method string, reque
 	if !isTyped || typedRequest.SizeVT() > maxMultiplexedRequestBytes {
 		return c.ClientConn.Invoke(ctx, method, request, response, options...)
 	}
-	return c.sendCall(ctx, &pb.MultiplexedCall{Method: method}, typedRequest, response.(Message))
+	return c.runCall(ctx, &pb.MultiplexedCall{Method: method}, typedRequest, response.(Message))
+}
+
+func (c *multiplexedConnection) startCall(ctx context.Context, method string, request Message, awaited awaitedReply) (PendingCall, bool) {
+	if request.SizeVT() > maxMultiplexedRequestBytes {
+		return PendingCall{}, false
+	}
+	return c.sendCall(ctx, &pb.MultiplexedCall{Method: method}, request, awaited), true
+}
+
+// runCall is sendCall with a wait.
+func (c *multiplexedConnection) runCall(ctx context.Context, call *pb.MultiplexedCall, request, response Message) error {
+	result := make(chan error, 1)
+	pending := c.sendCall(ctx, call, request, awaitedReply{response, func(err error) { result <- err }})
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		if pending.Cancel() {
+			return ctx.Err()
+		}
+		return <-result
+	}
 }
 
 // sendCall completes call with request, and the deadline and the token check of ctx.
-func (c *multiplexedConnection) sendCall(ctx context.Context, call *pb.MultiplexedCall, request, response Message) error {
+func (c *multiplexedConnection) sendCall(ctx context.Context, call *pb.MultiplexedCall, request Message, awaited awaitedReply) PendingCall {
 	err := ctx.Err()
-	if err != nil {
-		return err
+	if err == nil {
+		call.Request, err = request.MarshalVT()
 	}
-	if call.Request, err = request.MarshalVT(); err != nil {
-		return err
+	if err != nil {
+		awaited.onEnd(err)
+		return PendingCall{}
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		call.TimeoutNanoseconds = int64(max(time.Until(deadline), 1))
 	}
 	call.TokenCheck = GetTokenCheck(ctx)
 	link := c.getLink()
-	replies := link.registerCall(call)
-	if replies == nil || !link.QueueMessage(call) {
-		link.takeWaiter(call.Id)
-		return c.describeFailure(link)
+	isRegistered := link.registerCall(call, awaited)
+	if isRegistered && link.QueueMessage(call) {
+		link.Flush()
+	} else if !isRegistered || link.takeAwaitedReply(call.Id).onEnd != nil {
+		awaited.onEnd(link.describeFailure())
 	}
-	link.Flush()
-	select {
-	case reply, isOpen := <-replies:
-		switch {
-		case !isOpen:
-			return c.describeFailure(link)
-		case reply.Error != nil:
-			return apierror.DecodeFields(reply.Error, reply.ErrorMessage)
-		}
-		return response.UnmarshalVT(reply.Response)
-	case <-ctx.Done():
-		if link.takeWaiter(call.Id) != nil && link.QueueMessage(&pb.MultiplexedCall{Id: call.Id}) {
-			link.Flush()
-		}
-		return ctx.Err()
-	}
+	return PendingCall{link: link, id: call.Id}
 }
 
-func (c *multiplexedConnection) describeFailure(link *callLink) error {
-	if cause := context.Cause(link.ctx); cause != nil {
-		return apierror.New(apierror.Unavailable, "the connection to %s ended: %v", c.target.Address, cause)
+func (l *callLink) describeFailure() error {
+	if cause := context.Cause(l.ctx); cause != nil {
+		return apierror.New(apierror.Unavailable, "the connection to %s ended: %v", l.address, cause)
 	}
-	return apierror.New(apierror.Unavailable, "%s has not read the last %d bytes of requests", c.target.Address, maxQueuedBytes)
+	return apierror.New(apierror.Unavailable, "%s has not read the last %d bytes of requests", l.address, maxQueuedBytes)
 }
 
 // getLink replaces a link that has ended.
@@ -96,7 +158,7 @@ func (c *multiplexedConnection) getLink() *callLink {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.current == nil || c.current.ctx.Err() != nil {
-		link := &callLink{waiting: map[uint64]chan *pb.MultiplexedReply{}}
+		link := &callLink{waiting: map[uint64]awaitedReply{}, address: c.target.Address}
 		link.Link = c.pool.startLink(c.pool.ctx, c.target, callProtocol, link.deliverReplies, link.newIdlenessCheck())
 		context.AfterFunc(link.ctx, link.failCalls)
 		c.current = link
@@ -104,36 +166,42 @@ func (c *multiplexedConnection) getLink() *callLink {
 	return c.current
 }
 
-// registerCall gives call an ID. The channel is closed if the link ends without a reply, and nil if it has ended.
-func (l *callLink) registerCall(call *pb.MultiplexedCall) chan *pb.MultiplexedReply {
-	replies := make(chan *pb.MultiplexedReply, 1)
+// registerCall gives call an ID, unless the link has ended.
+func (l *callLink) registerCall(call *pb.MultiplexedCall, awaited awaitedReply) (isRegistered bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.waiting == nil {
-		return nil
+		return false
 	}
 	l.lastID++
-	call.Id, l.waiting[l.lastID] = l.lastID, replies
-	return replies
+	call.Id, l.waiting[l.lastID] = l.lastID, awaited
+	return true
 }
 
-// takeWaiter returns nil if the call no longer waits.
-func (l *callLink) takeWaiter(id uint64) chan *pb.MultiplexedReply {
+// takeAwaitedReply returns the zero value if the call no longer waits.
+func (l *callLink) takeAwaitedReply(id uint64) awaitedReply {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	replies := l.waiting[id]
+	awaited := l.waiting[id]
 	delete(l.waiting, id)
-	return replies
+	return awaited
 }
 
 func (l *callLink) deliverReplies(messages [][]byte) error {
+	buffer := acquireBuffer()
+	defer releaseBuffer(buffer)
 	for _, encoded := range messages {
-		reply := &pb.MultiplexedReply{}
+		reply := pb.MultiplexedReply{Response: (*buffer)[:0]}
 		if err := reply.UnmarshalVT(encoded); err != nil {
 			return err
 		}
-		if replies := l.takeWaiter(reply.Id); replies != nil {
-			replies <- reply
+		*buffer = reply.Response
+		switch awaited := l.takeAwaitedReply(reply.Id); {
+		case awaited.onEnd == nil:
+		case reply.Error != nil:
+			awaited.onEnd(apierror.DecodeFields(reply.Error, reply.ErrorMessage))
+		default:
+			awaited.onEnd(awaited.response.UnmarshalVT(reply.Response))
 		}
 	}
 	return nil
@@ -141,11 +209,12 @@ func (l *callLink) deliverReplies(messages [][]byte) error {
 
 func (l *callLink) failCalls() {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, replies := range l.waiting {
-		close(replies)
-	}
+	waiting := l.waiting
 	l.waiting = nil
+	l.mutex.Unlock()
+	for _, awaited := range waiting {
+		awaited.onEnd(l.describeFailure())
+	}
 }
 
 // newIdlenessCheck returns a function that reports whether no call waits or has started since it last ran.

@@ -18,6 +18,8 @@ const maxResponseBytes = MaxMessageBytes - 1024
 type unaryMethod struct {
 	service any
 	handler grpc.MethodHandler
+	// isInline means that the handler runs on the goroutine that reads its link.
+	isInline bool
 }
 
 // multiplexer serves callProtocol. methods does not change once the server serves.
@@ -26,61 +28,73 @@ type multiplexer struct {
 	interceptor grpc.UnaryServerInterceptor
 	dialNode    NodeDialer
 	workers     *workerpool.Pool
+	calls       callTable
 }
 
 // exchange is the server's side of one link.
 type exchange struct {
 	*multiplexer
 	link     *Link
-	calls    callTable
 	handlers sync.WaitGroup
 	// largeReplyLock is held while the link has a reply of over maxInlineWriteBytes.
 	largeReplyLock chan struct{}
 }
 
 func (m *multiplexer) newExchange(link *Link) *exchange {
-	return &exchange{multiplexer: m, link: link, calls: callTable{calls: map[uint64]*runningCall{}}, largeReplyLock: make(chan struct{}, 1)}
+	return &exchange{multiplexer: m, link: link, largeReplyLock: make(chan struct{}, 1)}
 }
 
 // serveLink returns after all its handlers have. The end of the link cancels them.
 func (m *multiplexer) serveLink(link *Link) {
 	e := m.newExchange(link)
 	defer e.handlers.Wait()
-	defer e.calls.cancelAllCalls()
+	defer e.calls.cancelCallsOf(link)
 	link.ReceiveFrames(e.startCalls)
 }
 
 func (e *exchange) startCalls(messages [][]byte) error {
+	hasReplies := false
 	for _, encoded := range messages {
 		call := &runningCall{}
 		if err := call.UnmarshalVT(encoded); err != nil {
 			return err
 		}
-		if call.Method == "" {
-			e.calls.cancelCall(call.Id)
-			continue
+		switch {
+		case call.Method == "":
+			e.calls.cancelCall(callKey{e.link, call.Id})
+		case call.ForwardNodeId == 0 && e.methods[call.Method].isInline:
+			call.Context, hasReplies = WithTokenCheck(e.link.ctx, call.TokenCheck), true
+			if !e.link.QueueMessage(e.buildReply(call)) {
+				return errLinkClosed
+			}
+		default:
+			e.calls.addCall(e.link, call)
+			e.handlers.Add(1)
+			e.workers.StartTask(func() { e.answerCall(call) })
 		}
-		e.calls.addCall(call)
-		e.handlers.Add(1)
-		e.workers.StartTask(func() {
-			defer e.handlers.Done()
-			e.answerCall(call)
-		})
+	}
+	if hasReplies {
+		e.link.Flush()
 	}
 	return nil
 }
 
 func (e *exchange) answerCall(call *runningCall) {
+	defer e.handlers.Done()
+	if !e.sendReply(call, e.buildReply(call)) {
+		e.link.Close() // The client does not read, and must not wait for this reply.
+	}
+	e.calls.cancelCall(callKey{e.link, call.Id})
+}
+
+func (m *multiplexer) buildReply(call *runningCall) *pb.MultiplexedReply {
 	reply := &pb.MultiplexedReply{Id: call.Id}
 	var err error
-	if reply.Response, err = e.runHandler(call); err != nil {
+	if reply.Response, err = m.runHandler(call); err != nil {
 		converted := apierror.Convert(err)
 		reply.Error, reply.ErrorMessage = converted.EncodeFields(), converted.Detail
 	}
-	if !e.sendReply(call, reply) {
-		e.link.Close() // The client does not read, and must not wait for this reply.
-	}
-	e.calls.cancelCall(call.Id)
+	return reply
 }
 
 // sendReply queues one large reply at a time. So those cannot fill the queue, a small reply waits for at

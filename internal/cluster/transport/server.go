@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -77,27 +76,49 @@ func (s *Server) Stop() {
 func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 	s.Server.RegisterService(description, service)
 	for _, method := range description.Methods {
-		s.multiplexer.methods["/"+description.ServiceName+"/"+method.MethodName] = unaryMethod{service, method.Handler}
+		s.multiplexer.methods["/"+description.ServiceName+"/"+method.MethodName] = unaryMethod{service: service, handler: method.Handler}
 	}
+}
+
+// AnswerInline makes links run the handler of a registered method on their reading goroutine, which wakes no other thread.
+// The handler must never block, and its reply must be small. Call it before Serve.
+func (s *Server) AnswerInline(fullMethodName string) {
+	method, isRegistered := s.multiplexer.methods[fullMethodName]
+	if !isRegistered {
+		panic("the method " + fullMethodName + " is not registered")
+	}
+	method.isInline = true
+	s.multiplexer.methods[fullMethodName] = method
 }
 
 // chainInterceptors runs interceptors in order, and recovers panics.
 func chainInterceptors(interceptors []grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
 		defer RecoverPanic(info.FullMethod, &err)
-		for _, interceptor := range slices.Backward(interceptors) {
-			next := handler
-			handler = func(ctx context.Context, request any) (any, error) { return interceptor(ctx, request, info, next) }
-		}
-		return handler(ctx, request)
+		return runInterceptors(ctx, interceptors, request, info, handler)
 	}
+}
+
+func runInterceptors(ctx context.Context, interceptors []grpc.UnaryServerInterceptor, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	switch len(interceptors) {
+	case 0:
+		return handler(ctx, request)
+	case 1:
+		return interceptors[0](ctx, request, info, handler)
+	}
+	return interceptors[0](ctx, request, info, func(ctx context.Context, request any) (any, error) {
+		return runInterceptors(ctx, interceptors[1:], request, info, handler)
+	})
 }
 
 // NewServer returns a server that accepts only holders of credentials. A handler's panic fails its
 // request, not the process.
 func NewServer(credentials *Credentials, interceptors ...grpc.UnaryServerInterceptor) *Server {
 	links := newLinkAcceptor(credentials)
-	calls := &multiplexer{methods: map[string]unaryMethod{}, interceptor: chainInterceptors(interceptors), workers: workerpool.New(links.ctx)}
+	calls := &multiplexer{
+		methods: map[string]unaryMethod{}, interceptor: chainInterceptors(interceptors), workers: workerpool.New(links.ctx),
+		calls: callTable{calls: map[callKey]*runningCall{}},
+	}
 	links.services[getALPNName(callProtocol)] = newLinkService(calls.serveLink)
 	server := grpc.NewServer(
 		grpc.Creds(links),
