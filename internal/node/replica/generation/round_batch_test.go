@@ -126,3 +126,43 @@ func TestQueryIndexesAFullBatchWithoutAWorker(t *testing.T) {
 	f.pinFreshView()
 	require.Empty(t, f.indexer.workers.items)
 }
+
+func TestBacklogOfSingleEditsNeedsNeitherAWorkerNorTheLeader(t *testing.T) {
+	set, leader, follower := newServingReplicas(t)
+	for _, f := range []*fixture{leader, follower} {
+		f.applyEdit(0)
+		f.pinFreshView()
+		// The edits arrive during a stall of the indexer.
+		o := f.index.getOrgIndex(f.catalog.GetOrg(org))
+		o.mutex.Lock()
+		for i := range 3 * alwaysBulkDocuments {
+			f.applyEdit(i + 1)
+		}
+		o.mutex.Unlock()
+		f.requireIndexEqualsStore()
+		require.Empty(t, f.indexer.workers.takeIdleItems(0))
+	}
+	require.Zero(t, set.copiedFileCount.Load())
+}
+
+func TestSearchOutwaitsAStalledRoundOfEdits(t *testing.T) {
+	f := newFixture(t)
+	f.buildSmallGeneration()
+	f.indexer.maxHotWait = testTimeout
+	for range cap(f.indexer.builderSlots) {
+		f.indexer.builderSlots <- struct{}{}
+	}
+	f.applyEdit(0)
+	o := f.index.getOrgIndex(f.catalog.GetOrg(org))
+	go o.runRoundForQuery()
+	f.waitUntil("the round has started", o.isIndexingEdits)
+	time.AfterFunc(50*time.Millisecond, func() {
+		for range cap(f.indexer.builderSlots) {
+			<-f.indexer.builderSlots
+		}
+	})
+	view, err := f.index.PinViewFrom(t.Context(), org, 0, 0, time.Millisecond)
+	require.NoError(t, err)
+	defer view.Release()
+	require.False(t, view.IsStale)
+}

@@ -132,7 +132,7 @@ func (ix *Index) sendRound(ctx context.Context, request *pb.RoundInterval, respo
 // startCopy reports whether it has taken over tasks, to copy their documents from the leader first.
 func (r *round) startCopy(tasks []task) bool {
 	ix := r.orgIndex.owner
-	if !tasks[0].isBulk() || r.orgIndex.isScanPending {
+	if !tasks[0].isBulk() || tasks[0].isAwaited || r.orgIndex.isScanPending {
 		return false
 	}
 	self, leader, _ := ix.peers.GetNodes()

@@ -89,7 +89,7 @@ func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration, isSea
 	current := o.org.GetView()
 	o.startMergesForQueries()
 	var timeout <-chan time.Time
-	for isExpired := false; ; {
+	for isExpired, mayExtend := false, isSearch; ; {
 		published := o.published.Load()
 		switch exact := published.exactView; {
 		case exact != nil && exact.Revision >= current.Revision:
@@ -109,7 +109,10 @@ func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration, isSea
 		select {
 		case <-published.replaced:
 		case <-timeout:
-			isExpired = true
+			// The router hedges a slow answer, which costs less than a stale one.
+			if isExpired = !mayExtend || !o.isIndexingEdits(); !isExpired {
+				timeout, mayExtend = time.After(o.owner.indexer.maxHotWait), false
+			}
 		case <-ctx.Done():
 			return View{}, ctx.Err()
 		}
