@@ -90,6 +90,9 @@ func (p *floodPolicy) refuseRequest(request *http.Request, pending *shedding.Pen
 	if x.claims, err = p.authorizer.VerifyHeader(request.Header.Get("Authorization"), now); err != nil || authorizeRequest(&x, endpoint.access) != nil {
 		return nil
 	}
+	if p.shedder != nil && p.shedder.HasWaitingConnections() {
+		p.limiter.MinimizeRequestLimit()
+	}
 	isBacklogged := p.limiter.IsBacklogged(x.org, pending.ByOrg[x.org], pending.Total.Load())
 	// A client that has closed during a flood has most likely timed out.
 	isAbandoned := request.Close && getAge(&p.lastBacklogTime) < maxAbandonmentDelay

@@ -43,8 +43,8 @@ func (s *Shedder) Accept() (net.Conn, error) {
 	}
 }
 
-// HasWaitingConnections reports whether the last poll has left new connections in the kernel's queue, which is in order
-// of arrival, or requests on over maxWaitingConnections parked ones.
+// HasWaitingConnections reports whether the last poll has left new connections or unread requests in the kernel's queues, which
+// are in order of arrival, or refusals for over maxWaitingConnections parked ones.
 func (s *Shedder) HasWaitingConnections() bool { return s.hasWaitingConnections.Load() }
 
 // Addr implements net.Listener.
@@ -98,7 +98,7 @@ func (s *Shedder) parkNewConnections() (hasMore bool) {
 				return
 			}
 			socket := &Socket{TCPConnection: &net.TCPConn{}, isDetached: true, descriptor: int(descriptor)}
-			if c := (&parkedConnection{stream: listener.NewStream(socket), socket: socket}); s.answerRequest(c, true) {
+			if c := (&parkedConnection{stream: listener.NewStream(socket), socket: socket}); s.readRequest(c, true) && s.sendRefusal(c) {
 				s.addConnection(c)
 			}
 		}
@@ -132,12 +132,17 @@ func closeQueued[Connection io.Closer](channel chan Connection) {
 	}
 }
 
+// resumeConnection does not block. The system calls of attachDescriptor can put their goroutine behind all runnable searches.
 func (s *Shedder) resumeConnection(c *parkedConnection, unread []byte) {
-	if c.socket.attachDescriptor() != nil {
-		return
-	}
-	if len(unread) > 0 {
+	stream := &resumedStream{c.stream, slices.Clone(unread), len(unread) > 0, &s.pending}
+	if stream.isPending {
 		s.pending.Total.Add(1)
 	}
-	handOver[net.Conn](s.resumed, &resumedStream{c.stream, slices.Clone(unread), len(unread) > 0, &s.pending}, s.closed)
+	go func() {
+		if c.socket.attachDescriptor() == nil {
+			handOver[net.Conn](s.resumed, stream, s.closed)
+		} else if stream.isPending {
+			s.pending.Total.Add(-1)
+		}
+	}()
 }

@@ -11,11 +11,11 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,6 +26,9 @@ const (
 	eventsPerPoll = 256
 	// New connections raise two events each, so more would accumulate on a saturated core.
 	newConnectionsPerPoll = eventsPerPoll / 2
+	// Each refusal makes its client send a further request. So a poll sends fewer than it reads, and a backlog forms only among
+	// the requests that are known to be refused. In the kernel, it would also hold revocations.
+	refusalsPerPoll = eventsPerPoll / 2
 	// A client without a connection limit opens one for each request while refusals wait, so they wait only up to this number.
 	maxWaitingConnections = 10_000
 	// A connection without a request for one to two idleIntervals returns to the HTTP server, whose timeouts then apply.
@@ -63,9 +66,11 @@ type Shedder struct {
 	// The goroutine of pollConnections owns the remaining fields.
 	epollDescriptor int
 	connections     map[int]*parkedConnection
-	floodTime       time.Time
-	parser          requestParser
-	buffer          [maxRequestBytes]byte
+	// refused holds the connections that got a refusal, oldest first. It may have been sent since.
+	refused   []*parkedConnection
+	floodTime time.Time
+	parser    requestParser
+	buffer    [maxRequestBytes]byte
 }
 
 type parkedConnection struct {
@@ -73,6 +78,8 @@ type parkedConnection struct {
 	socket *Socket
 	// isIdle is set once in each idleInterval, and cleared by a request.
 	isIdle bool
+	// refusal is the response that has yet to be sent, or nil.
+	refusal []byte
 }
 
 // Start takes over listener, also if it fails. The caller must accept from the Shedder, and close it.
@@ -81,6 +88,7 @@ func Start(listener net.Listener, refuse RefuseFunc) (*Shedder, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create an epoll instance: %w", err), listener.Close())
 	}
+	growDescriptorTable(epollDescriptor)
 	s := &Shedder{
 		listener: listener, refuse: refuse, epollDescriptor: epollDescriptor, connections: map[int]*parkedConnection{},
 		parked: make(chan *parkedConnection, handoverCapacity), resumed: make(chan net.Conn, handoverCapacity),
@@ -90,6 +98,17 @@ func Start(listener net.Listener, refuse RefuseFunc) (*Shedder, error) {
 	s.running.Go(s.pollConnections)
 	s.running.Go(s.forwardNewConnections)
 	return s, nil
+}
+
+// growDescriptorTable makes space for the connections of a flood, as far as the limit on open files allows. Linux otherwise doubles
+// the table as they arrive, and blocks the poll each time for an RCU grace period, which takes tens of milliseconds on a busy machine.
+func growDescriptorTable(openDescriptor int) {
+	for count := maxWaitingConnections; count > 0; count /= 2 {
+		if descriptor, err := unix.FcntlInt(uintptr(openDescriptor), unix.F_DUPFD_CLOEXEC, count); err == nil {
+			_ = unix.Close(descriptor)
+			return
+		}
+	}
 }
 
 // ParkConnection takes over the connection of a request whose body has been read and whose response has been written. Its lowest layer is socket.
@@ -136,19 +155,33 @@ func (s *Shedder) pollConnections() {
 	for idleCheckTime := time.Now(); s.receiveParkedConnections(); {
 		clear(s.pending.ByOrg)
 		hasMoreConnections := s.parkNewConnections()
-		count, _ := unix.EpollWait(s.epollDescriptor, events[:], 0) // After EINTR, the next poll gets the events.
-		s.hasWaitingConnections.Store(hasMoreConnections || count == len(events) && len(s.connections) > maxWaitingConnections)
-		for _, event := range events[:max(count, 0)] {
-			s.answerRequest(s.connections[int(event.Fd)], event.Events != unix.EPOLLIN)
+		ready := s.pollEvents(events[:])
+		for _, event := range ready {
+			if c := s.connections[int(event.Fd)]; s.sendRefusal(c) && s.readRequest(c, event.Events != unix.EPOLLIN) && c.refusal != nil {
+				s.refused = append(s.refused, c)
+			}
 		}
+		s.sendOldestRefusals()
+		hasUnread := hasMoreConnections || len(ready) == len(events)
+		s.hasWaitingConnections.Store(hasUnread || len(s.refused) > 0 && len(s.connections) > maxWaitingConnections)
 		if time.Since(idleCheckTime) >= idleInterval {
 			s.resumeIdleConnections()
 			idleCheckTime = time.Now()
 		}
-		if count < len(events) && !hasMoreConnections {
+		if !hasUnread && len(s.refused) == 0 {
 			time.Sleep(max(pollInterval*time.Duration(min(len(s.connections), eventsPerPoll))/eventsPerPoll, time.Millisecond))
 		}
 	}
+}
+
+// pollEvents does not tell the Go scheduler of its system call, which never blocks. If the kernel preempted the thread in an
+// ordinary one, the goroutine would continue only behind all runnable searches. After EINTR, the next poll gets the events.
+func (s *Shedder) pollEvents(events []unix.EpollEvent) []unix.EpollEvent {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.epollDescriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return nil
+	}
+	return events[:count]
 }
 
 // receiveParkedConnections waits while there is nothing to poll. It returns false after Close.
@@ -189,38 +222,60 @@ func (s *Shedder) removeConnection(c *parkedConnection) {
 	}
 }
 
-// answerRequest reads the input of c, and refuses it, returns c or closes c. mayHaveEnded costs a further read.
-func (s *Shedder) answerRequest(c *parkedConnection, mayHaveEnded bool) (staysParked bool) {
+// readRequest reads the input of c, and then sets c.refusal, returns c or closes c. mayHaveEnded costs a further read.
+func (s *Shedder) readRequest(c *parkedConnection, mayHaveEnded bool) (staysParked bool) {
 	c.isIdle, c.socket.isDrained, c.socket.mayHaveEnded = false, false, mayHaveEnded
 	count, err := io.ReadFull(c.stream, s.buffer[:])
 	input, isOpen := s.buffer[:count], errors.Is(err, unix.EAGAIN)
 	if len(input) > 0 {
-		var response []byte
 		if request := s.parser.parseRequest(input); request != nil && err != nil {
 			request.Close = !isOpen
-			response = s.refuse(request, &s.pending)
+			c.refusal = s.refuse(request, &s.pending)
 		}
-		if response == nil {
+		if c.refusal == nil {
 			s.removeConnection(c)
 			s.resumeConnection(c, input)
 			return false
 		}
-		_, err = c.stream.Write(response)
-		isOpen, s.floodTime = isOpen && err == nil, time.Now()
+		s.floodTime = time.Now()
 	}
-	if !isOpen {
-		s.removeConnection(c)
-		_ = c.Close() // The client has gone, or reads no responses.
+	if !isOpen && s.sendRefusal(c) {
+		s.closeConnection(c)
 	}
 	return isOpen
 }
 
+// sendRefusal sends c.refusal unless it is nil, and closes c if that fails.
+func (s *Shedder) sendRefusal(c *parkedConnection) (isOpen bool) {
+	if c.refusal == nil {
+		return true
+	}
+	_, err := c.stream.Write(c.refusal)
+	if c.refusal = nil; err != nil {
+		s.closeConnection(c)
+	}
+	return err == nil
+}
+
+func (s *Shedder) sendOldestRefusals() {
+	count := min(len(s.refused), refusalsPerPoll)
+	for _, c := range s.refused[:count] {
+		s.sendRefusal(c)
+	}
+	clear(s.refused[:count])
+	s.refused = s.refused[count:]
+}
+
+func (s *Shedder) closeConnection(c *parkedConnection) {
+	s.removeConnection(c)
+	_ = c.Close() // The client has gone, or reads no responses.
+}
+
 func (s *Shedder) resumeIdleConnections() {
 	for _, c := range s.connections {
-		if c.isIdle {
+		if c.isIdle && c.refusal == nil {
 			s.removeConnection(c)
 			s.resumeConnection(c, nil)
-			runtime.Gosched()
 		}
 		c.isIdle = true
 	}
