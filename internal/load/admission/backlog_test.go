@@ -84,3 +84,16 @@ func TestOneFloodLowersOnlyItsOwnLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestUnreadRequestsMinimizeTheLimitOfAFloodOrElseTheCommonOne(t *testing.T) {
+	for refusalCount, isCommonLimitKept := range map[int]bool{minFloodLead: true, 0: false} {
+		l := newSearchLimiter()
+		acquireTickets(t, l, "flood", 8, 0)
+		for range refusalCount {
+			require.True(t, l.IsBacklogged("flood", 100, 100))
+		}
+		l.MinimizeRequestLimit()
+		require.True(t, l.IsBacklogged("flood", 0, 0))
+		require.Equal(t, isCommonLimitKept, !l.IsBacklogged("other", 6, 6))
+	}
+}
