@@ -1,6 +1,6 @@
 # Audience order, chunk lists and the phrase filter
 
-Chunk lists are [now derived by searches](large-organizations.md), and the phrase filter is deleted. The order by audience remains.
+Chunk lists were [later derived by searches](large-organizations.md), and are [now deleted](long-queries.md), like the phrase filter. The order by audience remains.
 
 ## Problem
 

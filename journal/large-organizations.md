@@ -7,7 +7,7 @@ A design had to fit partitions of 4 to 16 GB with 3 to 15 replicas, exist right 
 
 ## Decision
 
-**A build stores plain segments only. Extended segments are deleted, and the ranked index is not built.** Searches derive [chunk lists](../docs/development/search.md#chunk-lists) into a cache instead.
+**A build stores plain segments only. Extended segments are deleted, and the ranked index is not built.** Searches derived chunk lists into a cache instead, [until they summed positions directly](long-queries.md).
 No format changed, and extended segments of earlier releases stay readable.
 
 | Design | Index over text | Indexing CPU time | Reads a query* | For | Against |

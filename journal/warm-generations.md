@@ -1,5 +1,7 @@
 # How does a switch find its generation warm?
 
+The repetition of searches is deleted, with [the lists that it derived](long-queries.md). Routers still repeat a few queries on ready generations.
+
 ## Problem
 
 Searches make an index faster: they load its blocks on a paging node, and derive its chunk lists. A new generation has had no searches.

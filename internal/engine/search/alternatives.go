@@ -18,6 +18,8 @@ const (
 	maxBranchCount = 8
 	// maxPlanPhraseCount bounds the phrases by which a plan may choose to find its documents.
 	maxPlanPhraseCount = 32
+	// With more than maxRequiringListCount lists, finding those that a clause requires costs more than it saves.
+	maxRequiringListCount = 200
 	// Only the last maxFilteredPartCount parts of an identifier are in its filters.
 	maxFilteredPartCount = 4
 	// Testing positionsPerProposal positions for a phrase costs as much as proposing a document for one.
@@ -107,7 +109,7 @@ func (p *segmentPlan) estimateDrivingCost() (cost int) {
 func (p *segmentPlan) requireCommonTerms(sequences ...*queryplan.Sequence) {
 	for term := range sequences[0].ListTerms {
 		lacksTerm := func(other *queryplan.Sequence) bool { return !hasTerm(other, term) }
-		if len(p.lists) <= maxLeveledTermCount && !slices.ContainsFunc(sequences[1:], lacksTerm) {
+		if len(p.lists) <= maxRequiringListCount && !slices.ContainsFunc(sequences[1:], lacksTerm) {
 			for _, list := range p.lists {
 				list.isRequired = list.isRequired || list.term.index == term
 			}

@@ -1,278 +1,297 @@
 package search
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
+// The sum of each term's best chunk bounds a long document poorly, so a search of many terms bounds each chunk. It sums the
+// rare terms there from their positions, and bounds the dense ones by their levels in the chunk's document. A chunk is *marked*
+// while that reaches the threshold. Dense terms are summed too, the cheapest for their weight first, until counting
+// the others in each marked chunk costs less.
+
+// Costs are in nanoseconds, roughly.
 const (
-	// maxWindowChunks keeps the sums of a window in the CPU's first cache.
-	maxWindowChunks = 1 << 14
-	// The sums can represent maxSummedTerms times the highest weight of a term. Beyond that they only say that it is high.
-	maxSummedTerms = 64
-	// Without a threshold, a window is cut at ever lower scores: by cutoffRatio each time, and at 0 after lastCutoffShare of the first.
-	cutoffRatio, lastCutoffShare = 0.8, 0.15
-	// A document is a candidate if its title reaches titleShare of the cutoff, or one of its chunks the remainder.
-	titleShare = 0.25
-	// Dense lists that together stay below probedChunkShare of the threshold are read only for the candidates.
-	probedChunkShare = 0.3
-	// Summing a document's chunks costs as much as marking chunksPerCandidate chunks.
-	chunksPerCandidate = 128
+	// A position is decoded, compared with the selected chunks if there is a selection, and then summed.
+	decodeCost, selectCost, sumCost = 0.5, 0.5, 3.5
+	// Selecting a marked chunk costs selectChunkCost, and keeps the positions of selectedPerMarked chunks.
+	selectChunkCost, selectedPerMarked = 7, 1.7
+	// countCost is that of counting a term in a marked chunk, and the later terms that a tighter bound would have spared it.
+	countCost = 100
 )
 
-// chunkScan sums the weights of a window in each title and chunk. Those sums bound a score to a few percent.
-type chunkScan struct {
-	documentRange
-	// base is the first chunk of sums, which holds whole blocks. The chunks from firstChunk to endChunk are valid.
-	base, firstChunk, endChunk uint32
-	sums                       []uint16
-	unit                       float64 // the weight that a sum of 1 stands for
-	marked                     documentSet
-	// maxTitleSum bounds window.sums, which is valid only if this is above 0.
-	maxTitleSum float64
-	// remaining has the window's documents that can match and are not pending yet.
-	remaining documentSet
-	presence  presenceFinder
+const (
+	// Summing a term leaves about markedShareAfterList of the marked chunks. They are marked again after listsPerMarking.
+	markedShareAfterList, listsPerMarking = 0.6, 3
+	// A window of minTypicalChunks or more has summed too many lists first if under one in chunksPerMarked is then marked.
+	minTypicalChunks, chunksPerMarked = 2048, 20
+	// Without a threshold, the chunks with the highest sums give one: seedsPerHit for each hit, and then seedGrowth times as many.
+	seedsPerHit, seedGrowth = 3, 4
+	documentsPerChampion    = 16
+	// A sum keeps a little of each bound that is replaced, which covers its rounding errors.
+	removedShare = 1 - 1e-4
+)
+
+// chunkScanner searches the planner's current segment for a query of many terms.
+type chunkScanner struct {
+	*planner
+	ranker *ranker
+
+	plausible documentSet
+	runs      []documentRange
+	window    chunkWindow
+	// sparse has the lists without levels, and dense the others, from the highest scanPriority. The window has summed dense[:summedCount].
+	sparse, dense []*termList
+	summedCount   int
+	// A window sums firstLists before it marks any chunk: the sparse ones, and the dense ones from firstPriority on.
+	firstLists    []*termList
+	firstPriority float64
+	// unit is the weight for which a sum of 1 stands.
+	unit    float64
+	counter chunkCounter
 }
 
-// presenceFinder holds the buffers of findPresent.
-type presenceFinder struct {
-	present documentSet
-	levels  []segment.DocumentLevel
-}
-
-// scanChunks considers the documents from first to end, by the sums of the summed lists and the probes of the others.
-func (s *windowScanner) scanChunks(window documentRange, probed, summed []*termList) error {
-	c, source := &s.scan, s.source.segment
-	c.documentRange, c.firstChunk, c.endChunk = window, source.GetFirstChunk(window.first), source.GetFirstChunk(window.end)
-	for _, list := range summed {
-		list.ChunkList.PrefetchRange(c.firstChunk, c.endChunk)
+// searchChunks considers every document of s.source.
+func (s *chunkScanner) searchChunks() error {
+	if s.filter.options.Candidates != nil && !s.isMaskNarrowed {
+		s.getMask(len(s.source.ordinals))
+		s.narrowMask()
 	}
-	for _, list := range s.lists {
-		if s.sumsTitlesByLevel(list) {
-			segment.Prefetch(list.Levels[c.first/2 : c.end/2])
-		} else if !list.readChampions && list.Counts.Titles > 0 {
-			list.Champions.PrefetchRange(source, c.first, c.end)
-		}
-	}
-	if s.selectRemaining(); c.remaining.IsEmpty() {
+	s.plausible.ResetFull(len(s.source.ordinals))
+	if s.removeImplausible(s.plausible); s.plausible.IsEmpty() {
 		return nil
 	}
-	if err := s.sumWindow(summed); err != nil {
-		return err
-	}
-	var probedBound, cutoff float64
-	for _, list := range probed {
-		probedBound += list.getChunkBound()
-	}
-	if s.collector.threshold == 0 && !s.usesMatchSet {
-		cutoff = cutoffRatio * c.unit * float64(c.markChunks(math.MaxUint16))
-	}
-	for lastCutoff := lastCutoffShare * cutoff; ; cutoff *= cutoffRatio {
-		minSum := s.getMinTermScore() - probedBound
-		isLast := cutoff <= max(minSum, lastCutoff)
-		if isLast {
-			cutoff = minSum
-		}
-		s.boundCandidates(cutoff, probedBound)
-		if err := s.ranker.addPending(s.addProbedLists(probed), len(s.bounded)); err != nil || isLast || c.remaining.IsEmpty() {
-			return err
-		}
-		if len(s.ranker.pending) >= s.collector.limit-len(s.collector.heap) {
-			if err := s.ranker.evaluatePending(); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-// selectRemaining sets s.scan.remaining by the mask, and by the required and excluded terms that are worth it.
-func (s *windowScanner) selectRemaining() {
-	c := &s.scan
-	if c.remaining.ResetFull(int(c.end - c.first)); s.mask != nil {
-		c.remaining.RetainAll(s.mask[c.first/64:][:len(c.remaining)])
-	}
-	totalBound := sumBounds(s.lists)
-	for _, list := range s.lists {
-		// The sums rule out the documents without a term that the threshold needs.
-		if list.isRequired && totalBound-list.bound >= s.getMinTermScore() && !c.remaining.IsEmpty() {
-			c.remaining.RetainAll(c.presence.findPresent(s.source.segment, list, c.documentRange, c.remaining))
-		}
-	}
-	for _, index := range s.query.ExcludedTerms {
-		if postings := &s.postings[index]; postings.Levels != nil {
-			c.remaining.RemoveAll(c.presence.findPresent(s.source.segment, &termList{Postings: postings}, c.documentRange, c.remaining))
-		}
-	}
-}
-
-// findPresent returns the documents of a range that have a term, from its first on. It need only be right for those of selected.
-func (c *presenceFinder) findPresent(s *segment.Segment, postings *termList, documents documentRange, selected documentSet) documentSet {
-	c.present = resetSlice(c.present, len(selected))
-	if postings.Levels != nil {
-		for i, word := range selected {
-			if word != 0 {
-				c.present[i] = postings.Levels.GetPresence(int(documents.first/64) + i)
-			}
-		}
-		return c.present
-	}
-	c.levels = postings.ChunkList.AppendDocuments(c.levels[:0], s, documents.first, documents.end)
-	for _, next := range c.levels {
-		c.present.AddBit(next.GetDocument() - documents.first)
-	}
-	champions := postings.Champions.CutRange(s, documents.first, documents.end)
-	for i := range champions.GetCount() {
-		document, _ := champions.Get(i)
-		c.present.AddBit(document - documents.first)
-	}
-	return c.present
-}
-
-// sumWindow sums lists in the window's chunks, and all lists in its titles.
-func (s *windowScanner) sumWindow(lists []*termList) error {
-	c := &s.scan
-	var totalWeight, maxWeight float64
-	for _, list := range lists {
-		weight := float64(list.MaxImpacts.Chunk) * list.chunkStep
-		totalWeight, maxWeight = totalWeight+weight, max(maxWeight, weight)
-	}
-	c.unit = max(min(totalWeight, maxSummedTerms*maxWeight), minBound) / (segment.MaxScaledImpact - maxSummedTerms*segment.LevelCount)
-	c.base, c.maxTitleSum = c.firstChunk&^(segment.ChunkBlockSize-1), 0
-	c.sums = extendSlice(c.sums, int((c.endChunk-1)|(segment.ChunkBlockSize-1)+1-c.base))
-	clear(c.getMarkedSums())
-	for _, list := range lists {
-		list.ChunkList.AddBounds(c.sums, c.firstChunk, c.endChunk, list.chunkStep/c.unit)
-		if err := s.lookup.AddWork(int(c.end-c.first) / 4); err != nil {
+	s.sortLists()
+	table := s.loadChunkTable()
+	defer s.window.release()
+	s.runs = listRuns(s.runs[:0], s.source.segment, table, s.plausible, documentRange{0, uint32(len(s.source.ordinals))})
+	for runs := s.runs; len(runs) > 0 && sumBounds(s.lists) >= s.getMinTermScore(); runs = runs[len(s.window.runs):] {
+		s.window.reset(s.source.segment, table, runs, s.plausible)
+		if err := s.searchWindow(); err != nil {
 			return err
 		}
 	}
-	for _, list := range s.lists {
-		if list.Counts.Titles > 0 && !list.readChampions {
-			s.sumTitles(list)
-		}
-	}
-	// Sparse lists have added to the chunks of other windows too.
-	clear(c.getMarkedSums()[:c.firstChunk%64])
-	clear(c.getMarkedSums()[c.endChunk-c.firstChunk&^63:])
 	return nil
 }
 
-// getMarkedSums returns the sums of the window, extended to multiples of 64 chunks.
-func (c *chunkScan) getMarkedSums() []uint16 {
-	return c.sums[c.firstChunk&^63-c.base : (c.endChunk+63)&^63-c.base]
+// sortLists sets s.sparse, s.dense and s.unit.
+func (s *chunkScanner) sortLists() {
+	s.sparse, s.dense, s.unit = s.sparse[:0], s.dense[:0], 0
+	for _, list := range s.lists {
+		// A saturated sum then bounds every chunk.
+		s.unit += float64(list.MaxImpacts.Chunk) * list.chunkStep / segment.MaxChunkSum
+		if list.scanPriority = list.term.chunk.factor * float64(s.source.segment.GetPositionCount()) / float64(list.GetCount()); list.Levels == nil {
+			s.sparse = append(s.sparse, list)
+		} else {
+			s.dense = append(s.dense, list)
+		}
+	}
+	s.unit = max(s.unit, sumBounds(s.lists)*boundTolerance)
+	slices.SortFunc(s.dense, func(left, right *termList) int { return cmp.Compare(right.scanPriority, left.scanPriority) })
 }
 
-// sumsTitlesByLevel reports whether a term is in so many titles that rounding their weights pays.
-func (s *windowScanner) sumsTitlesByLevel(list *termList) bool {
-	const documentsPerChampion = 16
+// getMinSum returns the sum that a competitive chunk needs. A sum of 0 has no term.
+func (s *chunkScanner) getMinSum() float32 {
+	return float32(max(s.getMinTermScore()*(1-boundTolerance)/s.unit, minBound/s.unit/2))
+}
+
+func (s *chunkScanner) getWeight(list *termList) segment.ChunkWeight {
+	return segment.NewChunkWeight(&s.saturations.Chunk, boundMargin*list.term.chunk.factor/s.unit)
+}
+
+// getChunkBounds returns the bound of a dense term in a chunk, for each level of its document.
+func (s *chunkScanner) getChunkBounds(list *termList, factor float64) (bounds [segment.LevelCount]float32) {
+	step := factor * list.chunkStep / s.unit
+	for level := range byte(segment.LevelCount) {
+		bounds[level] = float32(float64(list.GetLevelImpacts(level).Chunk) * step)
+	}
+	return bounds
+}
+
+func (s *chunkScanner) searchWindow() error {
+	w := &s.window
+	s.summedCount = 0
+	for s.summedCount < len(s.dense) && s.dense[s.summedCount].scanPriority >= s.firstPriority {
+		s.summedCount++
+	}
+	s.firstLists = append(append(s.firstLists[:0], s.dense[:s.summedCount]...), s.sparse...)
+	w.prefetchRows()
+	s.sumTitles()
+	if 2*s.plausible[w.first/64:(w.end+63)/64].CountBits() < w.documentCount {
+		s.selectMarked(w.markChunks(0), s.firstLists)
+	}
+	if err := cmp.Or(s.sumLists(s.firstLists), s.findThreshold()); err != nil {
+		return err
+	}
+	for _, list := range s.dense[s.summedCount:] {
+		w.addLevels(list.Levels, new(s.getChunkBounds(list, 1)))
+	}
+	for isFirst := true; ; isFirst = false {
+		markedCount := w.markChunks(s.getMinSum())
+		s.lookup.Work += w.chunkCount / 8
+		lists := s.selectSummedLists(markedCount)
+		isSelected := s.selectMarked(markedCount, lists)
+		if isFirst && w.chunkCount >= minTypicalChunks {
+			s.adjustFirstPriority(markedCount, len(lists) > 0 && !isSelected)
+		}
+		if len(lists) == 0 {
+			return s.proposeDocuments(s.boundMarked(s.dense[s.summedCount:]))
+		}
+		if err := s.sumLists(lists); err != nil {
+			return err
+		}
+		for _, list := range lists {
+			w.addLevels(list.Levels, new(s.getChunkBounds(list, -removedShare)))
+		}
+		s.summedCount += len(lists)
+	}
+}
+
+// adjustFirstPriority lets the next window sum one list more first if this one's first marks were too many to select, and one less if they were few.
+func (s *chunkScanner) adjustFirstPriority(markedCount int, isTooMany bool) {
+	count := s.summedCount
+	if isTooMany {
+		count++
+	} else if markedCount*chunksPerMarked < s.window.chunkCount {
+		count--
+	}
+	if s.firstPriority = math.Inf(1); count > 0 {
+		s.firstPriority = s.dense[count-1].scanPriority
+	}
+}
+
+// proposeDocuments evaluates documents at once if it can, since their bounds are tight.
+func (s *chunkScanner) proposeDocuments(documents []pendingDocument) error {
+	if err := s.ranker.addPending(documents, 0); err != nil || s.usesMatchSet {
+		return err
+	}
+	return s.ranker.evaluatePending()
+}
+
+// hasManyTitles reports whether a term has so many champions that rounding its weights in titles to levels pays.
+func (s *chunkScanner) hasManyTitles(list *termList) bool {
 	return list.Levels != nil && list.Champions.GetCount()*documentsPerChampion > len(s.source.ordinals)
 }
 
-// sumTitles adds the weights of list in titles to the window's sums.
-func (s *windowScanner) sumTitles(list *termList) {
-	c, sums := &s.scan, &s.window.sums
-	if c.maxTitleSum == 0 {
-		clear(sums[:64*len(c.remaining)])
-	}
-	if s.sumsTitlesByLevel(list) {
-		var bounds [segment.LevelCount]float32
-		for level := byte(segment.BodyChampionLevel + 1); level < segment.LevelCount; level++ {
-			bounds[level] = float32(float64(list.GetLevelImpacts(level).Title) * list.titleStep)
-		}
-		list.Levels.AddBounds(s.window.getSums(c.end-c.first), c.first, &bounds)
-	} else {
-		champions, step := list.Champions.CutRange(s.source.segment, c.first, c.end), float32(list.titleStep)
-		for i := range champions.GetCount() {
-			document, impacts := champions.Get(i)
-			sums[(document-c.first)%windowSize] += float32(impacts.Title) * step
+// sumTitles adds the weights of all lists in titles to the window's documents. It rules out those that lack a dense term
+// which is required, or have one that is excluded.
+func (s *chunkScanner) sumTitles() {
+	w := &s.window
+	for _, list := range s.lists {
+		if list.Counts.Titles > 0 && !s.hasManyTitles(list) {
+			w.prefetchTitles(&list.Champions)
 		}
 	}
-	c.maxTitleSum += float64(list.MaxImpacts.Title) * list.titleStep
-}
-
-// markChunks sets c.marked to the chunks whose sums reach minSum, and returns the highest sum.
-func (c *chunkScan) markChunks(minSum uint16) (maxSum uint16) {
-	sums := c.getMarkedSums()
-	c.marked = extendSlice(c.marked[:0], len(sums)/64)
-	return segment.MarkChunkSums(c.marked, sums, minSum)
-}
-
-// findCandidates returns the remaining documents whose sums may reach cutoff, from the window's first on.
-func (s *windowScanner) findCandidates(cutoff float64) documentSet {
-	c, source := &s.scan, s.source.segment
-	candidates, titleCutoff := documentSet(s.window.candidates[:len(c.remaining)]), c.maxTitleSum
-	if c.remaining.CountBits()*chunksPerCandidate < int(c.endChunk-c.firstChunk) {
-		copy(candidates, c.remaining)
-		return candidates
-	}
-	if clear(candidates); titleCutoff > max(titleShare*cutoff, 0) {
-		titleCutoff = titleShare * cutoff
-	}
-	minSum := uint16(max(min((cutoff-titleCutoff)/c.unit, math.MaxUint16), 1))
-	maxSum := c.markChunks(minSum)
-	if titleCutoff < c.maxTitleSum {
-		titleCutoff = cutoff - c.unit*float64(min(maxSum, minSum))
-		segment.MarkSums(candidates, s.window.sums[:], float32(max(titleCutoff, minBound/2)))
-	}
-	if maxSum >= minSum {
-		for offset := range c.marked.ListBits {
-			candidates.AddBit(source.GetChunkDocument(c.firstChunk&^63+offset) - c.first)
+	for _, index := range s.query.ExcludedTerms {
+		if levels := s.postings[index].Levels; levels != nil {
+			w.addLevels(levels, &excludedLevelBounds)
 		}
 	}
-	candidates.RetainAll(c.remaining)
-	return candidates
-}
-
-// boundCandidates moves the candidates for cutoff from the remaining documents to s.bounded, with otherBound added to their sums.
-func (s *windowScanner) boundCandidates(cutoff, otherBound float64) {
-	c, source, candidates := &s.scan, s.source.segment, s.findCandidates(cutoff)
-	c.remaining.RemoveAll(candidates)
-	s.bounded = s.bounded[:0]
-	minScore := s.getMinTermScore()
-	for offset := range candidates.ListBits {
-		document, maxSum := c.first+offset, uint32(0)
-		for _, sum := range c.sums[source.GetFirstChunk(document)-c.base : source.GetFirstChunk(document+1)-c.base] {
-			maxSum = max(maxSum, uint32(sum))
-		}
-		bound := c.unit * float64(maxSum)
-		if maxSum == math.MaxUint16 {
-			bound = sumBounds(s.lists)
-		} else if c.maxTitleSum > 0 {
-			bound += float64(s.window.sums[offset])
-		}
-		if bound > 0 && otherBound+bound >= minScore {
-			s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, document, otherBound + bound})
-		}
-	}
-}
-
-// addProbedLists returns the documents of s.bounded that remain competitive once their own chunks bound lists, the heaviest first.
-func (s *windowScanner) addProbedLists(lists []*termList) []pendingDocument {
-	documents, source := s.selectPlausible(s.bounded), s.source.segment
-	for _, list := range slices.Backward(lists) {
-		for _, next := range documents {
-			list.ChunkList.PrefetchChunk(source.GetFirstChunk(next.document))
-		}
-		for i, next := range documents {
-			weight := 0.0
-			if level := list.ChunkList.FindMaxLevel(source.GetFirstChunk(next.document), source.GetFirstChunk(next.document+1)); level > 0 {
-				weight = list.ChunkList.GetImpact(level) * list.chunkStep
+	for _, list := range s.lists {
+		step, bounds := list.titleStep/s.unit, [segment.LevelCount]float32{}
+		if s.hasManyTitles(list) {
+			for level := byte(segment.BodyChampionLevel + 1); level < segment.LevelCount; level++ {
+				bounds[level] = float32(float64(list.GetLevelImpacts(level).Title) * step)
 			}
-			documents[i].bound += min(weight-list.getChunkBound(), 0)
+		} else if list.Counts.Titles > 0 {
+			w.addTitles(&list.Champions, float32(step))
 		}
-		documents = selectCompetitive(documents, s.getMinTermScore())
+		if list.isRequired {
+			bounds[segment.AbsentLevel] = float32(ruledOut)
+		}
+		if list.Levels != nil && (list.isRequired || s.hasManyTitles(list)) {
+			w.addLevels(list.Levels, &bounds)
+		}
 	}
-	return documents
 }
 
-// countProbedChunkLists is countProbedLists for scanChunks, which probes only dense lists, and sums their titles all the same.
-func (s *windowScanner) countProbedChunkLists() (count int) {
-	order, maxBound := s.window.order, probedChunkShare*s.getMinTermScore()
-	for ; count < len(order)-1 && order[count].ChunkList.IsDense() && order[count].getChunkBound() < maxBound; count++ {
-		maxBound -= order[count].getChunkBound()
+// sumLists adds the weights of lists to the window's chunks.
+func (s *chunkScanner) sumLists(lists []*termList) error {
+	r, w := &s.reader, &s.window
+	for i, list := range lists {
+		for _, part := range w.joinRuns(list.GetCount()) {
+			r.requests = append(r.requests, positionRequest{list: &list.PositionList, start: w.source.GetStart(part.first), end: w.source.GetStart(part.end), index: i})
+		}
 	}
-	return count
+	defer r.finishRequests()
+	for requests := r.prefetchLists(); len(requests) > 0; {
+		index := requests[0].index
+		for r.positions = r.positions[:0]; len(requests) > 0 && requests[0].index == index && len(r.positions) < maxJoinedPositions; requests = requests[1:] {
+			r.positions = requests[0].list.AppendRange(r.positions, requests[0].start, requests[0].end)
+		}
+		w.sums.AddPositions(r.positions, new(s.getWeight(lists[index])))
+		if err := s.lookup.AddWork(positionsPerSeek + 2*len(r.positions)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// estimateSelectedCost returns the cost of a position once markedCount chunks are selected.
+func (s *chunkScanner) estimateSelectedCost(markedCount int) float64 {
+	return decodeCost + selectCost + sumCost*selectedPerMarked*float64(markedCount)/float64(s.window.chunkCount)
+}
+
+// selectSummedLists returns the next dense lists that cost less to sum than to count in the marked chunks.
+func (s *chunkScanner) selectSummedLists(markedCount int) []*termList {
+	lists, savedCost := s.dense[s.summedCount:], countCost*float64(markedCount)
+	lists = lists[:min(len(lists), max(listsPerMarking, len(lists)/8))]
+	for i, list := range lists {
+		if s.window.estimatePositionCount(list)*min(s.estimateSelectedCost(markedCount), decodeCost+sumCost) >= savedCost {
+			return lists[:i]
+		}
+		savedCost *= markedShareAfterList
+	}
+	return lists
+}
+
+// selectMarked restricts the later sums to the marked chunks, if lists repay that.
+func (s *chunkScanner) selectMarked(markedCount int, lists []*termList) (isSelected bool) {
+	positionCount := 0.0
+	for _, list := range lists {
+		positionCount += s.window.estimatePositionCount(list)
+	}
+	if isSelected = positionCount*(decodeCost+sumCost-s.estimateSelectedCost(markedCount)) > selectChunkCost*float64(markedCount); isSelected {
+		s.window.sums.SelectChunks(s.window.marked)
+	}
+	return isSelected
+}
+
+// findThreshold evaluates the documents with the highest bounds, until the page is full or the window has few others.
+func (s *chunkScanner) findThreshold() error {
+	w := &s.window
+	for count := seedsPerHit * s.collector.limit; s.collector.threshold == 0 && !s.usesMatchSet && count < w.chunkCount; count *= seedGrowth {
+		isLast := w.markHighest(count, s.getMinSum(), float32(sumBounds(s.lists)/s.unit)) < count
+		seeds := s.boundMarked(nil)
+		minScore := selectBound(seeds, count/2)
+		seeds = slices.DeleteFunc(seeds, func(next pendingDocument) bool { return next.bound < minScore })
+		seeds = seeds[:min(len(seeds), count)]
+		for i, next := range seeds {
+			// Only the marked chunks of the document have been bounded.
+			seeds[i].bound = sumBounds(s.lists)
+			w.removeDocument(next.document)
+		}
+		if err := cmp.Or(s.proposeDocuments(seeds), s.applySelectiveFilter()); err != nil || isLast {
+			return err
+		}
+	}
+	return nil
+}
+
+// applySelectiveFilter lists the candidates of a filter that rejects most documents, which costs little beside a search of many terms.
+func (s *chunkScanner) applySelectiveFilter() error {
+	f := &s.filter
+	if f.options.Candidates != nil || f.rejectedCount <= f.acceptedCount+minBandSize/2 {
+		return nil
+	}
+	if err := f.listCandidates(); err != nil || f.options.Candidates == nil {
+		return err
+	}
+	s.narrowMask()
+	s.plausible.RetainAll(s.mask)
+	s.window.retainDocuments(s.plausible)
+	return nil
 }

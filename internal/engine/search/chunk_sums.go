@@ -13,8 +13,6 @@ const (
 	minCellSize = 16
 	// incrementBatchSize bounds the positions whose increments are in memory. Each has one for every chunk that contains it.
 	incrementBatchSize = 1 << 12
-	// A term is not refined if it weighs less than minRefinedShare of the threshold.
-	minRefinedShare = 0.02
 )
 
 // chunkSummer sums the weights of lists by chunk, since the sum of their best chunks bounds a long document poorly.
@@ -23,8 +21,6 @@ type chunkSummer struct {
 	windowStart uint32
 	first, end  uint32      // the range of documents that is being summed
 	lists       []*termList // from the rarest
-	leveled     []*termList // the window has summed these by level
-	refined     []pendingDocument
 	// positions and documents are parallel. They hold one list after another, for a range of documents.
 	positions, documents []uint32
 	limits               []int // of each list
@@ -66,10 +62,6 @@ func (s *windowScanner) sumChunks(windowStart, windowEnd uint32, minSum float32)
 		c.chunkSums, c.first, c.end = c.chunkSums[:0], first, end
 		for i, list := range c.lists {
 			s.addBestChunks(list, c.documents[c.limits[i]:c.limits[i+1]], c.positions[c.limits[i]:c.limits[i+1]])
-		}
-		// A threshold that is still rising would leave too many documents to refine.
-		if len(s.lists) > maxSteppedTermCount && s.filter.options.MinScore > 0 {
-			s.refineLeveled(minSum)
 		}
 		if err := s.lookup.AddWork(decodedCount + positionCost*len(c.lists)); err != nil {
 			return err
@@ -175,35 +167,5 @@ func (s *windowScanner) addBestChunks(list *termList, documents, positions []uin
 	for _, document := range documents {
 		offset := (document - c.windowStart) % windowSize
 		sums[offset], c.addedSums[offset] = sums[offset]+float32(c.bestSums[offset]-c.addedSums[offset]), c.bestSums[offset]
-	}
-}
-
-// refineLeveled sums the lists of s.summer.leveled by chunk instead of by level, the heaviest first, in the documents that
-// still reach minSum. Those are mostly long ones, whose terms are in different chunks.
-func (s *windowScanner) refineLeveled(minSum float32) {
-	c, r, sums := &s.summer, &s.reader, &s.window.sums
-	candidates := documentSet(c.candidates[:(c.end-c.windowStart+63)/64])
-	slices.SortFunc(c.leveled, func(left, right *termList) int { return cmp.Compare(right.chunkStep, left.chunkStep) })
-	segment.MarkSums(candidates, sums[:], minSum)
-	s.bounded = s.bounded[:0]
-	for offset := range candidates.ListBits {
-		if document := c.windowStart + offset; c.first <= document && document < c.end {
-			s.bounded = append(s.bounded, pendingDocument{document: document})
-		}
-	}
-	for _, list := range c.leveled {
-		if len(s.bounded) == 0 || list.term.chunk.factor < minRefinedShare*float64(minSum) {
-			return
-		}
-		c.refined = c.refined[:0]
-		for _, next := range s.bounded {
-			if level := list.Levels.Get(next.document); level != segment.AbsentLevel {
-				sums[next.document-c.windowStart] -= float32(float64(list.GetLevelImpacts(level).Chunk) * list.chunkStep / boundMargin)
-				c.refined = append(c.refined, next)
-			}
-		}
-		c.positions, c.documents = r.readPositions(c.source, &list.PositionList, c.refined, c.positions[:0], c.documents[:0])
-		s.addBestChunks(list, c.documents, c.positions)
-		s.bounded = slices.DeleteFunc(s.bounded, func(next pendingDocument) bool { return sums[next.document-c.windowStart] < minSum })
 	}
 }

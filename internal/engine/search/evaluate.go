@@ -164,7 +164,7 @@ func (e *evaluator) addAllTerms(threshold float64) {
 				continue
 			}
 			next.remainingBound -= float64(next.occurrences[term.index].bound)
-			if e.decidePairs(next, term); e.canReach(next, next.score+next.remainingBound, threshold) {
+			if e.decidePairs(next, term); e.canReach(next, min(next.score+next.remainingBound, next.bound), threshold) {
 				kept = append(kept, next)
 			}
 		}

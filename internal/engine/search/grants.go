@@ -242,8 +242,3 @@ func (s *planner) isPlausible(document uint32) bool {
 	mask := s.getMask(1)
 	return (mask == nil || mask.GetBit(document) != 0) && s.filter.isCandidate(s.source, document)
 }
-
-// selectPlausible removes the documents of s.source that isPlausible rejects.
-func (s *planner) selectPlausible(documents []pendingDocument) []pendingDocument {
-	return slices.DeleteFunc(documents, func(next pendingDocument) bool { return !s.isPlausible(next.document) })
-}

@@ -55,48 +55,47 @@ func newTestGrants(view *View, accept func(Ordinal, uint64) bool, isListed bool)
 func TestSearchesOfReadableRangesFindEachNewGrant(t *testing.T) {
 	const documentCount = 3000
 	scheme, random := mustParseScheme(t, analysis.BenchmarkSchemeJSON), rand.New(rand.NewPCG(1, 1))
-	documents, ordinals := make([]reference.Document, documentCount), make([]Ordinal, documentCount)
+	documents := make([]reference.Document, documentCount)
 	for i := range documents {
-		documents[i], ordinals[i] = generateDocument(random, fmt.Sprint(i)), Ordinal(i)
+		documents[i] = generateDocument(random, fmt.Sprint(i))
 	}
-	base := buildIndex(scheme, documents...).GetView()
-	credited := NewIndex()
-	credited.Add(base.sources[0], ordinals)
-	for _, view := range []*View{base, grantChunkCredit(credited.GetView())} {
-		grants := &testGrants{grant.Snapshot{Version: 1, Sets: make([]grant.Set, 1)}, make([]bool, documentCount)}
-		set := &grants.Sets[0]
-		for ordinal := range uint32(documentCount) {
-			if ordinal/20 == 7 || ordinal/30 == 70 {
-				set.Ordinals, grants.isReadable[ordinal] = append(set.Ordinals, ordinal), true
-			}
+	view := buildIndex(scheme, documents...).GetView()
+	grants := &testGrants{grant.Snapshot{Version: 1, Sets: make([]grant.Set, 1)}, make([]bool, documentCount)}
+	set := &grants.Sets[0]
+	for ordinal := range uint32(documentCount) {
+		if ordinal/20 == 7 || ordinal/30 == 70 {
+			set.Ordinals, grants.isReadable[ordinal] = append(set.Ordinals, ordinal), true
 		}
-		var rejectedCounts [2]int
-		for step := range 240 {
-			granted := random.Uint32N(documentCount)
-			switch grants.isReadable[granted] = true; step % 3 {
-			case 0:
-				grants.Ordinals = append(grants.Ordinals, granted)
-			case 1:
-				set.Recent, grants.Ordinals = append(slices.Concat(set.Recent, grants.Ordinals), granted), nil
-			case 2:
-				set.Ordinals, set.Recent, grants.Version = append(slices.Concat(set.Ordinals, set.Recent), granted), nil, grants.Version+1
-			}
-			text := generateQuery(random)
-			var pages [2][]Hit
-			for i, source := range []grant.Source{nil, grants} {
-				pages[i] = searchView(t, view, parser.ParseQuery(scheme, text, step%2 == 0), Options{
-					Limit: []int{5, 300}[step/2%2], Grants: source, Accept: func(ordinal Ordinal, _ uint64) bool {
-						if !grants.isReadable[uint32(ordinal)] {
-							rejectedCounts[i]++
-						}
-						return grants.isReadable[uint32(ordinal)]
-					},
-				})
-			}
-			require.Equal(t, pages[0], pages[1], "step=%d, query=%q", step, text)
-		}
-		require.Less(t, 10*rejectedCounts[1], rejectedCounts[0], "the grants must keep most documents from Accept")
 	}
+	var rejectedCounts [2]int
+	for step := range 240 {
+		granted := random.Uint32N(documentCount)
+		switch grants.isReadable[granted] = true; step % 3 {
+		case 0:
+			grants.Ordinals = append(grants.Ordinals, granted)
+		case 1:
+			set.Recent, grants.Ordinals = append(slices.Concat(set.Recent, grants.Ordinals), granted), nil
+		case 2:
+			set.Ordinals, set.Recent, grants.Version = append(slices.Concat(set.Ordinals, set.Recent), granted), nil, grants.Version+1
+		}
+		text := generateQuery(random)
+		if step%5 == 0 {
+			text = generateLongQuery(random)
+		}
+		var pages [2][]Hit
+		for i, source := range []grant.Source{nil, grants} {
+			pages[i] = searchView(t, view, parser.ParseQuery(scheme, text, step%2 == 0), Options{
+				Limit: []int{5, 300}[step/2%2], Grants: source, Accept: func(ordinal Ordinal, _ uint64) bool {
+					if !grants.isReadable[uint32(ordinal)] {
+						rejectedCounts[i]++
+					}
+					return grants.isReadable[uint32(ordinal)]
+				},
+			})
+		}
+		require.Equal(t, pages[0], pages[1], "step=%d, query=%q", step, text)
+	}
+	require.Less(t, 10*rejectedCounts[1], rejectedCounts[0], "the grants must keep most documents from Accept")
 }
 
 // The sets are translated in the newest view, in which the documents are elsewhere, and then used in the older ones.

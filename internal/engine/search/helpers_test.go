@@ -138,14 +138,6 @@ func buildIndex(scheme *analysis.Scheme, documents ...reference.Document) *Index
 	return index
 }
 
-// grantChunkCredit lets searches derive every chunk list of the segments of view.
-func grantChunkCredit(view *View) *View {
-	for _, source := range view.segments {
-		source.chunkCredit.Store(1 << 50)
-	}
-	return view
-}
-
 // copyToFile returns a file-backed copy of s, in which the bytes that no reader has required are random.
 func copyToFile(t testing.TB, s *segment.Segment) *segment.Segment {
 	return copyToCachedFile(t, blockcache.NewWithBlockSize(1), s)

@@ -34,10 +34,6 @@ type membership struct {
 	idOrder       atomic.Pointer[[]uint32] // see getIDOrder
 	// searchWork is the work of all searches with another scorer than that of the segment's impacts.
 	searchWork atomic.Int64
-	// chunkCredit is the work that searches may still spend on deriving chunk lists.
-	chunkCredit atomic.Int64
-	// hasDeepOverlap means that segment.NewChunkLocator has returned nil.
-	hasDeepOverlap atomic.Bool
 }
 
 // indexID is unique in the process. membershipID numbers the segments of one index, from 1.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
@@ -41,14 +40,6 @@ func TestLongQueriesHoldFewSegmentsAtATime(t *testing.T) {
 		require.LessOrEqual(t, pairCount, max(maxPairCount, len(query.Terms)))
 		require.Empty(t, lookup.postings)
 	}
-}
-
-func TestASaturatedChunkSumRulesNothingOut(t *testing.T) {
-	scheme, text := mustParseScheme(t, analysis.BenchmarkSchemeJSON), buildDistinctWords(3*maxSummedTerms)
-	base := buildIndex(scheme, reference.Document{ID: "a", Body: text}, reference.Document{ID: "b", Body: "other"}).GetView()
-	query := parser.ParseQuery(scheme, text, true)
-	expected := searchView(t, base, query, Options{Limit: 1})
-	require.Equal(t, expected, searchView(t, grantChunkCredit(base), query, Options{Limit: 1, MinScore: expected[0].Score}))
 }
 
 func buildDistinctWords(count int) string {

@@ -36,9 +36,6 @@ func (s *planner) recordSegmentWork() {
 		if *work <= 0 {
 			continue
 		}
-		if plan.lacksChunkLists {
-			plan.addChunkCredit(*work)
-		}
 		if !plan.source.segment.HasImpactsOf(scorer) {
 			plan.source.searchWork.Add(int64(*work))
 		}

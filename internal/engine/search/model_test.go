@@ -38,7 +38,6 @@ type model struct {
 	merges           [][]*Merge // unfinished, by index
 	documents        map[Ordinal]modelDocument
 	timestamp        uint64
-	batchNumber      uint64 // every second batch gets chunk lists at once
 }
 
 // modelState is a pinned state of a model.
@@ -53,7 +52,7 @@ func newModel(t *testing.T, seed uint64, ordinalCount, indexCount int) *model {
 	scheme := generateScheme(t, random)
 	t.Logf("seed=%d, scheme=%s", seed, scheme.EncodeJSON())
 	m := &model{
-		t: t, random: random, batchNumber: seed, scheme: scheme, builder: segment.NewBuilder(scheme), ordinalCount: ordinalCount,
+		t: t, random: random, scheme: scheme, builder: segment.NewBuilder(scheme), ordinalCount: ordinalCount,
 		merges: make([][]*Merge, indexCount), documents: map[Ordinal]modelDocument{}, generateDocument: generateDocument,
 	}
 	for range indexCount {
@@ -81,12 +80,7 @@ func (m *model) addBatch(part, documentCount int) {
 			m.documents[ordinals[i]] = modelDocument{document, m.timestamp}
 		}
 	}
-	built := m.builder.Finish()
-	m.indexes[part].Add(built, ordinals)
-	if added := m.indexes[part].findMember(built); added != nil && m.batchNumber%2 == 1 {
-		added.chunkCredit.Store(1 << 50)
-	}
-	m.batchNumber++
+	m.indexes[part].Add(m.builder.Finish(), ordinals)
 }
 
 func (m *model) applyOperation() {
@@ -115,7 +109,6 @@ func (m *model) applyOperation() {
 		if m.random.IntN(8) > 0 {
 			merge.GetAudienceKey = func(ordinal Ordinal) uint32 { return uint32(ordinal) % 11 }
 			require.NoError(m.t, merge.Run())
-			merge.output.chunkCredit.Store(int64(1-m.timestamp%2) << 50)
 		}
 		index.FinishMerge(merge)
 	case choice >= 95 && choice < 99 && len(segments) > 0:

@@ -19,8 +19,6 @@ const (
 	prunedChampionCost, championCost = 0.5, 30
 	positionCost                     = 8
 	levelCost                        = 0.1
-	// A scan by chunk costs denseChunkCost for each chunk and dense list, and as much by itself.
-	chunkEntryCost, denseChunkCost = 1.2, 0.04
 	// A probe costs as much as documentsPerProbe documents of a window.
 	documentsPerProbe = 4
 	// Levels rule out most documents if the threshold is above prunedShare of the terms' bounds.
@@ -37,8 +35,6 @@ const (
 type termList struct {
 	*segment.Postings
 	term *termScorer
-	// ChunkList is nil before loadChunkLists.
-	ChunkList *segment.ChunkList
 	// An impact times its step bounds a weight.
 	titleStep, chunkStep float64
 	// bound holds for every document that no step has considered.
@@ -54,11 +50,6 @@ func (l *termList) computeBound(impacts segment.Impacts) float64 {
 }
 
 func (l *termList) getRestBound() float64 { return float64(l.RestImpact) * l.chunkStep }
-
-// getChunkBound is the part of l.bound that is not for titles.
-func (l *termList) getChunkBound() float64 {
-	return min(float64(l.MaxImpacts.Chunk)*l.chunkStep, l.bound)
-}
 
 // getLevelBounds returns the bound of a dense term for each level.
 func (l *termList) getLevelBounds() *[segment.LevelCount]float32 {
@@ -103,10 +94,9 @@ type segmentPlan struct {
 	unrejected documentSet
 	isFinished bool
 	// mask is nil until unmaskedCount documents have repaid it.
-	mask            documentSet
-	unmaskedCount   int
-	lacksChunkLists bool // for its windows
-	isMaskNarrowed  bool // see narrowMask
+	mask           documentSet
+	unmaskedCount  int
+	isMaskNarrowed bool // see narrowMask
 }
 
 func (p *segmentPlan) isConjunctive() bool { return len(p.lists) > 0 && p.lists[0].isRequired }
@@ -317,20 +307,4 @@ func (s *searcher) rankDocuments() error {
 		}
 	}
 	return nil
-}
-
-// estimateScanCost returns the cost of summing all of p.lists.
-func (p *segmentPlan) estimateScanCost(sumsByChunk bool) (cost float64) {
-	source := p.source.segment
-	for _, list := range p.lists {
-		switch {
-		case !sumsByChunk:
-			cost += list.getScanCost(source)
-		case list.ChunkList.IsDense():
-			cost += denseChunkCost * float64(source.GetChunkCount())
-		default:
-			cost += chunkEntryCost * float64(list.Counts.Chunks+list.Counts.Titles)
-		}
-	}
-	return cost
 }

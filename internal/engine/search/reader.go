@@ -83,44 +83,6 @@ func (r *positionReader) findRanges(s *segment.Segment, documents []uint32) []ui
 	return r.ranges
 }
 
-// readPositions appends the positions of list in increasing documents of s to positions, and the document of each to owners.
-func (r *positionReader) readPositions(
-	s *segment.Segment, list *segment.PositionList, documents []pendingDocument, positions, owners []uint32,
-) (_, _ []uint32) {
-	if len(documents) == 0 {
-		return positions, owners
-	}
-	r.documents = r.documents[:0]
-	for _, next := range documents {
-		r.documents = append(r.documents, next.document)
-	}
-	ranges := r.findRanges(s, r.documents)
-	// Decoding a document takes several seeks' time.
-	isScanned := list.IsScanCheaper(ranges[0], ranges[len(ranges)-1], 8*len(documents))
-	if isScanned {
-		r.scanned = list.AppendRange(r.scanned[:0], ranges[0], ranges[len(ranges)-1])
-	} else {
-		for i := range documents {
-			r.requests = append(r.requests, positionRequest{list: list, start: ranges[2*i]})
-		}
-		r.prefetchLists()
-		r.finishRequests()
-	}
-	for i, next := range documents {
-		if start, end := ranges[2*i], ranges[2*i+1]; isScanned {
-			for index := countBelow(r.scanned, start); index < len(r.scanned) && r.scanned[index] < end; index++ {
-				positions = append(positions, r.scanned[index])
-			}
-		} else {
-			positions = list.AppendRange(positions, start, end)
-		}
-		for len(owners) < len(positions) {
-			owners = append(owners, next.document)
-		}
-	}
-	return positions, owners
-}
-
 func (r *positionReader) finishRequests() {
 	clear(r.requests)
 	r.requests = r.requests[:0]

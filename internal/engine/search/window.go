@@ -12,13 +12,8 @@ const (
 	windowSize = 4096
 	// firstWindowSize is lower, because a search without a threshold should find one soon.
 	firstWindowSize = 256
-	// The closer the bound of the probed lists is to the threshold, the fewer documents the summed ones
-	// rule out. With many terms, the further probes cost more than summing another list.
-	longQueryProbedShare = 0.1
 	// windowCost is the fixed cost of a window for each list, in nanoseconds.
 	windowCost = 150
-	// With more terms, the sum of the dense ones' best chunks rules out no long document, so they too are summed by chunk.
-	maxLeveledTermCount = 200
 )
 
 // window sums the bounds of consecutive documents.
@@ -46,38 +41,29 @@ type windowScanner struct {
 	*prober
 	ranker *ranker
 
-	window       window
-	scan         chunkScan   // with chunk lists
-	summer       chunkSummer // without them
-	chunkBuilder segment.ChunkListBuilder
+	window window
+	summer chunkSummer
+	chunks chunkScanner // for many terms
 }
 
 // searchWindows considers every document of s.source, by MaxScore: the lists that cannot make a document
 // competitive by themselves are probed, and only for the documents that the sum of the others proposes.
 func (s *windowScanner) searchWindows() error {
-	w, source := &s.window, s.source.segment
-	sumsByChunk, err := s.loadChunkLists()
-	if err != nil {
-		return err
+	if len(s.lists) > maxSteppedTermCount {
+		return s.chunks.searchChunks()
 	}
+	w, scanCost := &s.window, 0.0
 	w.order = append(w.order[:0], s.lists...)
 	for _, list := range w.order {
-		if sumsByChunk {
-			list.scanPriority = list.getChunkBound()
-		} else {
-			list.scanPriority = list.bound / list.getScanCost(source)
-		}
+		cost := list.getScanCost(s.source.segment)
+		list.scanPriority, scanCost = list.bound/cost, scanCost+cost
 	}
 	slices.SortFunc(w.order, func(left, right *termList) int { return cmp.Compare(left.scanPriority, right.scanPriority) })
-	searchWindow, countProbedLists := s.searchWindow, s.countProbedLists
-	if sumsByChunk {
-		searchWindow, countProbedLists = s.scanChunks, s.countProbedChunkLists
-	}
-	for _, readable := range s.listReadableRanges(int(s.estimateScanCost(sumsByChunk)), windowCost*len(w.order)) {
+	for _, readable := range s.listReadableRanges(int(scanCost), windowCost*len(w.order)) {
 		for window := (documentRange{end: readable.first}); window.end < readable.end && sumBounds(w.order) >= s.getMinTermScore(); {
-			window = s.cutWindow(window.end, readable.end, sumsByChunk)
-			probedCount := countProbedLists()
-			if err := searchWindow(window, w.order[:probedCount], w.order[probedCount:]); err != nil {
+			window = s.cutWindow(window.end, readable.end)
+			probedCount := s.countProbedLists()
+			if err := s.searchWindow(window, w.order[:probedCount], w.order[probedCount:]); err != nil {
 				return err
 			}
 		}
@@ -86,30 +72,23 @@ func (s *windowScanner) searchWindows() error {
 }
 
 // cutWindow returns the first window of the documents from first to end.
-func (s *windowScanner) cutWindow(first, end uint32, sumsByChunk bool) documentRange {
-	source, size := s.source.segment, uint32(windowSize)
-	if !sumsByChunk && s.collector.threshold == 0 && first == 0 {
-		size = firstWindowSize
+func (s *windowScanner) cutWindow(first, end uint32) documentRange {
+	if s.collector.threshold == 0 && first == 0 {
+		return documentRange{first, min(firstWindowSize, end)}
 	}
-	for sumsByChunk && size > 64 && source.GetFirstChunk(min(first+size, end))-source.GetFirstChunk(first) > maxWindowChunks {
-		size /= 2
-	}
-	return documentRange{first, min(first+size, end)}
+	return documentRange{first, min(first+windowSize, end)}
 }
 
 // countProbedLists returns the number of leading lists of s.window.order that are not summed.
 func (s *windowScanner) countProbedLists() (count int) {
 	order, maxBound := s.window.order, s.getMinTermScore()
-	if len(order) > maxSteppedTermCount {
-		maxBound *= longQueryProbedShare
-	}
 	for ; count < len(order)-1 && !order[count].isRequired && order[count].bound < maxBound; count++ {
 		maxBound -= order[count].bound
 	}
 	return count
 }
 
-// searchWindow is scanChunks without chunk lists.
+// searchWindow considers the documents of window, by the sums of the summed lists and the probes of the others.
 func (s *windowScanner) searchWindow(window documentRange, probed, summed []*termList) error {
 	w, first, end := &s.window, window.first, window.end
 	candidates := documentSet(w.candidates[:(end-first+63)/64])
@@ -120,17 +99,10 @@ func (s *windowScanner) searchWindow(window documentRange, probed, summed []*ter
 			levels.AddBounds(sums, first, &excludedLevelBounds)
 		}
 	}
-	if deltas := [...]float32{float32(ruledOut), 0}; len(w.order) > maxSteppedTermCount && s.mask != nil {
-		for offset := range end - first {
-			sums[offset] += deltas[s.mask.GetBit(first+offset)]
-		}
-	}
-	s.summer.lists, s.summer.leveled = s.summer.lists[:0], s.summer.leveled[:0]
+	s.summer.lists = s.summer.lists[:0]
 	for _, list := range summed {
-		if list.Levels != nil && (len(w.order) <= maxLeveledTermCount || list.isRequired ||
-			list.term.chunk.factor < 1) {
+		if list.Levels != nil {
 			list.Levels.AddBounds(sums, first, new(list.getProbeBounds()))
-			s.summer.leveled = append(s.summer.leveled, list)
 		} else {
 			s.summer.lists = append(s.summer.lists, list)
 		}

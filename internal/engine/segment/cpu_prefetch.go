@@ -108,8 +108,15 @@ const maxPrefetchedSize = 1024
 
 // Prefetch starts loading the start of values, and does not wait for it.
 func Prefetch[T any](values []T) {
-	size := min(len(values)*int(unsafe.Sizeof(*new(T))), maxPrefetchedSize)
-	prefetchBytes(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), size))
+	data := viewBytes(values)
+	prefetchBytes(data[:min(len(data), maxPrefetchedSize)])
+}
+
+func prefetchAll[T any](values []T) { prefetchBytes(viewBytes(values)) }
+
+// viewBytes returns the memory of values. The supported processors are little-endian.
+func viewBytes[T any](values []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), len(values)*int(unsafe.Sizeof(*new(T))))
 }
 
 // Prefetch starts loading the start of l.

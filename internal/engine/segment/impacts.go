@@ -2,7 +2,6 @@ package segment
 
 import (
 	"math/bits"
-	"unsafe"
 )
 
 const (
@@ -157,9 +156,4 @@ func (p *Postings) GetLevelImpacts(level byte) Impacts {
 		return Impacts{byte(uint(p.MaxImpacts.Title) * uint(level-BodyChampionLevel+4) / 8), p.MaxImpacts.Chunk}
 	}
 	return Impacts{Chunk: p.minImpact + byte(uint(p.RestImpact-p.minImpact)*uint(level-1)/(RestLevel-1))}
-}
-
-// viewBytes returns the bytes of a bitmap. The supported processors are little-endian.
-func viewBytes(words []uint64) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), wordSize*len(words))
 }

@@ -22,39 +22,6 @@ func MarkSums(words []uint64, sums []float32, minSum float32) {
 	markSums(words, sums[:64*len(words)], minSum)
 }
 
-// MarkChunkSums is MarkSums for the sums of ChunkList.AddBounds. It returns the highest of them.
-func MarkChunkSums(words []uint64, sums []uint16, minSum uint16) (maxSum uint16) {
-	return markChunkSums(words, sums[:64*len(words)], minSum)
-}
-
-func markChunkSumsPortable(words []uint64, sums []uint16, minSum uint16) uint16 {
-	var maxSum uint32
-	for i := range words {
-		var word uint64
-		for _, sum := range (*[64]uint16)(sums[64*i:]) {
-			word, maxSum = word>>1|^(uint64(sum)-uint64(minSum))&(1<<63), max(maxSum, uint32(sum))
-		}
-		words[i] = word
-	}
-	return uint16(maxSum)
-}
-
-// addChunkBoundsPortable adds base + step*level, modulo 2^16, for each level of groups that is not 0. Sums stop at their highest value.
-func addChunkBoundsPortable(sums []uint16, groups []byte, base, step uint16) {
-	var bounds [LevelCount]uint32
-	for level := uint16(1); level < LevelCount; level++ {
-		bounds[level] = uint32(base + step*level)
-	}
-	const half = ChunkGroupSize / 2
-	for ; len(groups) >= half; groups, sums = groups[half:], sums[ChunkGroupSize:] {
-		group := (*[ChunkGroupSize]uint16)(sums)
-		for i, pair := range (*[half]byte)(groups) {
-			low, high := uint32(group[i])+bounds[pair%LevelCount], uint32(group[half+i])+bounds[pair/LevelCount]
-			group[i], group[half+i] = uint16(low|-(low>>16)), uint16(high|-(high>>16))
-		}
-	}
-}
-
 func addLevelBoundsPortable(sums []float32, levels []byte, bounds *[LevelCount]float32) {
 	for i, pair := range levels {
 		sums[2*i] += bounds[pair%LevelCount]

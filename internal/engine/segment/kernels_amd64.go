@@ -21,12 +21,6 @@ func decodePositionsAVX2(values []uint32, data *byte, bit, lowBit, bucket, width
 func intersectAVX2(output, left, right []uint32) int
 
 //go:noescape
-func addChunkBoundsAVX2(sums []uint16, groups []byte, base, step uint16)
-
-//go:noescape
-func markChunkSumsAVX2(words []uint64, sums []uint16, minSum uint16) (maxSum uint16)
-
-//go:noescape
 func selectByBitmapAVX2(positions []uint32, bitmap *byte, offset, shift uint32, indexes *[256][8]byte) (count int)
 
 // prefetchBytes starts loading data into the CPU cache.
@@ -60,21 +54,6 @@ func markSums(words []uint64, sums []float32, minSum float32) {
 	} else {
 		markSumsPortable(words, sums, minSum)
 	}
-}
-
-func addChunkBounds(sums []uint16, groups []byte, base, step uint16) {
-	if cpu.X86.HasAVX2 {
-		addChunkBoundsAVX2(sums, groups, base, step)
-	} else {
-		addChunkBoundsPortable(sums, groups, base, step)
-	}
-}
-
-func markChunkSums(words []uint64, sums []uint16, minSum uint16) uint16 {
-	if cpu.X86.HasAVX2 {
-		return markChunkSumsAVX2(words, sums, minSum)
-	}
-	return markChunkSumsPortable(words, sums, minSum)
 }
 
 func selectByBitmap(positions []uint32, bitmap []byte, offset, shift uint32) []uint32 {

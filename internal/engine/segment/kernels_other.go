@@ -8,12 +8,16 @@ func addLevelBounds(sums []float32, levels []byte, bounds *[LevelCount]float32) 
 
 func markSums(words []uint64, sums []float32, minSum float32) { markSumsPortable(words, sums, minSum) }
 
-func addChunkBounds(sums []uint16, groups []byte, base, step uint16) {
-	addChunkBoundsPortable(sums, groups, base, step)
+func (b *positionBatch) locatePositions(t *ChunkTable, count int) {
+	b.locatePositionsPortable(t, count)
 }
 
-func markChunkSums(words []uint64, sums []uint16, minSum uint16) uint16 {
-	return markChunkSumsPortable(words, sums, minSum)
+func (b *positionBatch) weighPositions(_ *ChunkTable, weight *ChunkWeight, count int) {
+	b.weighPositionsPortable(weight, count)
+}
+
+func markChunks(words []uint64, sums []uint32, ranks []documentRank, documentSums []float32, minSum float32) {
+	markChunksPortable(words, sums, ranks, documentSums, minSum)
 }
 
 func selectByBitmap(positions []uint32, bitmap []byte, offset, shift uint32) []uint32 {

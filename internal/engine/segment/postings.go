@@ -116,8 +116,7 @@ func (p *Postings) ReadHeader(s *Segment, term Term) {
 		p.Levels, data = data[:size], data[size:]
 	}
 	if s.storedChunkCount > 0 {
-		_, size := getChunkListForm(uint32(p.Counts.Chunks), s.storedChunkCount)
-		data = data[size:]
+		data = data[getStoredChunkListSize(uint32(p.Counts.Chunks), s.storedChunkCount):]
 	}
 	p.PositionList = newPositionList(data, uint32(count), s.documents.positionCount)
 	if p.blocks = s.blocks; !s.blocks.IsResident() {

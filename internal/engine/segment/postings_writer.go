@@ -15,7 +15,7 @@ type passage struct {
 	counter uint32
 }
 
-// passageRank finds the last passage that starts at or before each of 32 positions, or the document of each of 32 chunks.
+// passageRank finds the last passage that starts at or before each of 32 positions.
 type passageRank struct {
 	countBefore, starts uint32
 }

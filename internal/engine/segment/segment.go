@@ -58,8 +58,6 @@ type Segment struct {
 	postings    []byte // extends to the end of data
 	// storedChunkCount is 0 unless an earlier release has extended the segment. Readers skip what that added.
 	storedChunkCount uint32
-	chunks           chunkTable // empty until chunksOnce has run
-	chunksOnce       sync.Once
 
 	corruption           atomic.Pointer[CorruptionError] // the first that has been found
 	keyHashCheck         sync.Once
