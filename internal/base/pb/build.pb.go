@@ -318,6 +318,136 @@ func (x *ClaimUnitResponse) GetBuilderNodeId() uint64 {
 	return 0
 }
 
+type ReserveWorkerRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The request with which the worker's node downloads the texts from node_id.
+	Texts     *CopySegmentsRequest `protobuf:"bytes,1,opt,name=texts,proto3" json:"texts,omitempty"`
+	NodeId    uint64               `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Scheme    []byte               `protobuf:"bytes,3,opt,name=scheme,proto3" json:"scheme,omitempty"`
+	UnitBytes int64                `protobuf:"varint,4,opt,name=unit_bytes,json=unitBytes,proto3" json:"unit_bytes,omitempty"`
+	// The caller's estimate of the time until its scans end, and its number of workers.
+	RemainingSeconds float64 `protobuf:"fixed64,5,opt,name=remaining_seconds,json=remainingSeconds,proto3" json:"remaining_seconds,omitempty"`
+	WorkerCount      uint32  `protobuf:"varint,6,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ReserveWorkerRequest) Reset() {
+	*x = ReserveWorkerRequest{}
+	mi := &file_build_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveWorkerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveWorkerRequest) ProtoMessage() {}
+
+func (x *ReserveWorkerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_build_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveWorkerRequest.ProtoReflect.Descriptor instead.
+func (*ReserveWorkerRequest) Descriptor() ([]byte, []int) {
+	return file_build_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReserveWorkerRequest) GetTexts() *CopySegmentsRequest {
+	if x != nil {
+		return x.Texts
+	}
+	return nil
+}
+
+func (x *ReserveWorkerRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ReserveWorkerRequest) GetScheme() []byte {
+	if x != nil {
+		return x.Scheme
+	}
+	return nil
+}
+
+func (x *ReserveWorkerRequest) GetUnitBytes() int64 {
+	if x != nil {
+		return x.UnitBytes
+	}
+	return 0
+}
+
+func (x *ReserveWorkerRequest) GetRemainingSeconds() float64 {
+	if x != nil {
+		return x.RemainingSeconds
+	}
+	return 0
+}
+
+func (x *ReserveWorkerRequest) GetWorkerCount() uint32 {
+	if x != nil {
+		return x.WorkerCount
+	}
+	return 0
+}
+
+type ReserveWorkerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsReserved    bool                   `protobuf:"varint,1,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveWorkerResponse) Reset() {
+	*x = ReserveWorkerResponse{}
+	mi := &file_build_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveWorkerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveWorkerResponse) ProtoMessage() {}
+
+func (x *ReserveWorkerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_build_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveWorkerResponse.ProtoReflect.Descriptor instead.
+func (*ReserveWorkerResponse) Descriptor() ([]byte, []int) {
+	return file_build_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReserveWorkerResponse) GetIsReserved() bool {
+	if x != nil {
+		return x.IsReserved
+	}
+	return false
+}
+
 // The request of a download. The response is one segment file, or for orgs several, each in HTTP's chunked coding.
 type CopySegmentsRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -329,6 +459,8 @@ type CopySegmentsRequest struct {
 	// Does not wait for the unit. The response is empty if the replica does not have its file.
 	RequiresFinishedUnit bool     `protobuf:"varint,85,opt,name=requires_finished_unit,json=requiresFinishedUnit,proto3" json:"requires_finished_unit,omitempty"`
 	Orgs                 []string `protobuf:"bytes,4,rep,name=orgs,proto3" json:"orgs,omitempty"`
+	// The response is the unit's texts, each a frame with a BuilderCommand.
+	RequestsTexts bool `protobuf:"varint,14,opt,name=requests_texts,json=requestsTexts,proto3" json:"requests_texts,omitempty"`
 	// If set, one file of the segments that the leader has recently built for these texts.
 	Round *RoundInterval `protobuf:"bytes,10,opt,name=round,proto3" json:"round,omitempty"`
 	// The receiver.
@@ -343,7 +475,7 @@ type CopySegmentsRequest struct {
 
 func (x *CopySegmentsRequest) Reset() {
 	*x = CopySegmentsRequest{}
-	mi := &file_build_proto_msgTypes[5]
+	mi := &file_build_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +487,7 @@ func (x *CopySegmentsRequest) String() string {
 func (*CopySegmentsRequest) ProtoMessage() {}
 
 func (x *CopySegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[5]
+	mi := &file_build_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +500,7 @@ func (x *CopySegmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopySegmentsRequest.ProtoReflect.Descriptor instead.
 func (*CopySegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{5}
+	return file_build_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CopySegmentsRequest) GetPartitionId() uint32 {
@@ -413,6 +545,13 @@ func (x *CopySegmentsRequest) GetOrgs() []string {
 	return nil
 }
 
+func (x *CopySegmentsRequest) GetRequestsTexts() bool {
+	if x != nil {
+		return x.RequestsTexts
+	}
+	return false
+}
+
 func (x *CopySegmentsRequest) GetRound() *RoundInterval {
 	if x != nil {
 		return x.Round
@@ -453,7 +592,7 @@ type RoundInterval struct {
 
 func (x *RoundInterval) Reset() {
 	*x = RoundInterval{}
-	mi := &file_build_proto_msgTypes[6]
+	mi := &file_build_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +604,7 @@ func (x *RoundInterval) String() string {
 func (*RoundInterval) ProtoMessage() {}
 
 func (x *RoundInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[6]
+	mi := &file_build_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +617,7 @@ func (x *RoundInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundInterval.ProtoReflect.Descriptor instead.
 func (*RoundInterval) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{6}
+	return file_build_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RoundInterval) GetOrg() string {
@@ -520,7 +659,7 @@ type BuilderCommand struct {
 	Orgs  []*OrgTexts `protobuf:"bytes,15,rep,name=orgs,proto3" json:"orgs,omitempty"`
 	// The worker ends a segment of these texts early to stay within this memory.
 	MaxMemoryBytes int64 `protobuf:"varint,85,opt,name=max_memory_bytes,json=maxMemoryBytes,proto3" json:"max_memory_bytes,omitempty"`
-	// Ends the file.
+	// Ends the file. With scheme but no texts, the documents follow instead, up to an empty command.
 	OutputPath string `protobuf:"bytes,7,opt,name=output_path,json=outputPath,proto3" json:"output_path,omitempty"`
 	// Ends the file, which the reply then carries.
 	ReturnsFile bool `protobuf:"varint,10,opt,name=returns_file,json=returnsFile,proto3" json:"returns_file,omitempty"`
@@ -535,7 +674,7 @@ type BuilderCommand struct {
 
 func (x *BuilderCommand) Reset() {
 	*x = BuilderCommand{}
-	mi := &file_build_proto_msgTypes[7]
+	mi := &file_build_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +686,7 @@ func (x *BuilderCommand) String() string {
 func (*BuilderCommand) ProtoMessage() {}
 
 func (x *BuilderCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[7]
+	mi := &file_build_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +699,7 @@ func (x *BuilderCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderCommand.ProtoReflect.Descriptor instead.
 func (*BuilderCommand) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{7}
+	return file_build_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuilderCommand) GetScheme() []byte {
@@ -676,7 +815,7 @@ type TextList struct {
 
 func (x *TextList) Reset() {
 	*x = TextList{}
-	mi := &file_build_proto_msgTypes[8]
+	mi := &file_build_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +827,7 @@ func (x *TextList) String() string {
 func (*TextList) ProtoMessage() {}
 
 func (x *TextList) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[8]
+	mi := &file_build_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +840,7 @@ func (x *TextList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextList.ProtoReflect.Descriptor instead.
 func (*TextList) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{8}
+	return file_build_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TextList) GetDirectory() string {
@@ -736,7 +875,7 @@ type OrgTexts struct {
 
 func (x *OrgTexts) Reset() {
 	*x = OrgTexts{}
-	mi := &file_build_proto_msgTypes[9]
+	mi := &file_build_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +887,7 @@ func (x *OrgTexts) String() string {
 func (*OrgTexts) ProtoMessage() {}
 
 func (x *OrgTexts) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[9]
+	mi := &file_build_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +900,7 @@ func (x *OrgTexts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrgTexts.ProtoReflect.Descriptor instead.
 func (*OrgTexts) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{9}
+	return file_build_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OrgTexts) GetOrg() string {
@@ -791,7 +930,7 @@ type MergeInputOptions struct {
 
 func (x *MergeInputOptions) Reset() {
 	*x = MergeInputOptions{}
-	mi := &file_build_proto_msgTypes[10]
+	mi := &file_build_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +942,7 @@ func (x *MergeInputOptions) String() string {
 func (*MergeInputOptions) ProtoMessage() {}
 
 func (x *MergeInputOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[10]
+	mi := &file_build_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +955,7 @@ func (x *MergeInputOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeInputOptions.ProtoReflect.Descriptor instead.
 func (*MergeInputOptions) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{10}
+	return file_build_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MergeInputOptions) GetDeleted() []uint32 {
@@ -849,7 +988,7 @@ type DocumentNumbers struct {
 
 func (x *DocumentNumbers) Reset() {
 	*x = DocumentNumbers{}
-	mi := &file_build_proto_msgTypes[11]
+	mi := &file_build_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1000,7 @@ func (x *DocumentNumbers) String() string {
 func (*DocumentNumbers) ProtoMessage() {}
 
 func (x *DocumentNumbers) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[11]
+	mi := &file_build_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1013,7 @@ func (x *DocumentNumbers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentNumbers.ProtoReflect.Descriptor instead.
 func (*DocumentNumbers) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{11}
+	return file_build_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DocumentNumbers) GetNumbers() []uint32 {
@@ -896,7 +1035,7 @@ type BuilderReply struct {
 
 func (x *BuilderReply) Reset() {
 	*x = BuilderReply{}
-	mi := &file_build_proto_msgTypes[12]
+	mi := &file_build_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1047,7 @@ func (x *BuilderReply) String() string {
 func (*BuilderReply) ProtoMessage() {}
 
 func (x *BuilderReply) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[12]
+	mi := &file_build_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1060,7 @@ func (x *BuilderReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderReply.ProtoReflect.Descriptor instead.
 func (*BuilderReply) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{12}
+	return file_build_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BuilderReply) GetError() string {
@@ -968,14 +1107,26 @@ const file_build_proto_rawDesc = "" +
 	"\anode_id\x18\x04 \x01(\x06R\x06nodeId\x12$\n" +
 	"\x0efailed_node_id\x18\x05 \x01(\x06R\ffailedNodeId\";\n" +
 	"\x11ClaimUnitResponse\x12&\n" +
-	"\x0fbuilder_node_id\x18\x01 \x01(\x06R\rbuilderNodeId\"\x96\x03\n" +
+	"\x0fbuilder_node_id\x18\x01 \x01(\x06R\rbuilderNodeId\"\xef\x01\n" +
+	"\x14ReserveWorkerRequest\x127\n" +
+	"\x05texts\x18\x01 \x01(\v2!.genswitch.v1.CopySegmentsRequestR\x05texts\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12\x16\n" +
+	"\x06scheme\x18\x03 \x01(\fR\x06scheme\x12\x1d\n" +
+	"\n" +
+	"unit_bytes\x18\x04 \x01(\x03R\tunitBytes\x12+\n" +
+	"\x11remaining_seconds\x18\x05 \x01(\x01R\x10remainingSeconds\x12!\n" +
+	"\fworker_count\x18\x06 \x01(\rR\vworkerCount\"8\n" +
+	"\x15ReserveWorkerResponse\x12\x1f\n" +
+	"\vis_reserved\x18\x01 \x01(\bR\n" +
+	"isReserved\"\xbd\x03\n" +
 	"\x13CopySegmentsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
 	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\x12(\n" +
 	"\x04unit\x18\x03 \x01(\v2\x14.genswitch.v1.UnitIDR\x04unit\x124\n" +
 	"\x16requires_finished_unit\x18U \x01(\bR\x14requiresFinishedUnit\x12\x12\n" +
-	"\x04orgs\x18\x04 \x03(\tR\x04orgs\x121\n" +
+	"\x04orgs\x18\x04 \x03(\tR\x04orgs\x12%\n" +
+	"\x0erequests_texts\x18\x0e \x01(\bR\rrequestsTexts\x121\n" +
 	"\x05round\x18\n" +
 	" \x01(\v2\x1b.genswitch.v1.RoundIntervalR\x05round\x12\x17\n" +
 	"\anode_id\x18\v \x01(\x06R\x06nodeId\x12#\n" +
@@ -1019,10 +1170,11 @@ const file_build_proto_rawDesc = "" +
 	"\fBuilderReply\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x125\n" +
-	"\x06merged\x18\x03 \x03(\v2\x1d.genswitch.v1.DocumentNumbersR\x06merged2\xf7\x01\n" +
+	"\x06merged\x18\x03 \x03(\v2\x1d.genswitch.v1.DocumentNumbersR\x06merged2\xd1\x02\n" +
 	"\bSegments\x12L\n" +
 	"\tClaimUnit\x12\x1e.genswitch.v1.ClaimUnitRequest\x1a\x1f.genswitch.v1.ClaimUnitResponse\x12L\n" +
-	"\tListUnits\x12\x1e.genswitch.v1.ListUnitsRequest\x1a\x1f.genswitch.v1.ListUnitsResponse\x12O\n" +
+	"\tListUnits\x12\x1e.genswitch.v1.ListUnitsRequest\x1a\x1f.genswitch.v1.ListUnitsResponse\x12X\n" +
+	"\rReserveWorker\x12\".genswitch.v1.ReserveWorkerRequest\x1a#.genswitch.v1.ReserveWorkerResponse\x12O\n" +
 	"\rEstimateBuild\x12\".genswitch.v1.EstimateBuildRequest\x1a\x1a.genswitch.v1.NodeEstimateB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
@@ -1037,44 +1189,49 @@ func file_build_proto_rawDescGZIP() []byte {
 	return file_build_proto_rawDescData
 }
 
-var file_build_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_build_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_build_proto_goTypes = []any{
-	(*UnitID)(nil),               // 0: genswitch.v1.UnitID
-	(*ListUnitsRequest)(nil),     // 1: genswitch.v1.ListUnitsRequest
-	(*ListUnitsResponse)(nil),    // 2: genswitch.v1.ListUnitsResponse
-	(*ClaimUnitRequest)(nil),     // 3: genswitch.v1.ClaimUnitRequest
-	(*ClaimUnitResponse)(nil),    // 4: genswitch.v1.ClaimUnitResponse
-	(*CopySegmentsRequest)(nil),  // 5: genswitch.v1.CopySegmentsRequest
-	(*RoundInterval)(nil),        // 6: genswitch.v1.RoundInterval
-	(*BuilderCommand)(nil),       // 7: genswitch.v1.BuilderCommand
-	(*TextList)(nil),             // 8: genswitch.v1.TextList
-	(*OrgTexts)(nil),             // 9: genswitch.v1.OrgTexts
-	(*MergeInputOptions)(nil),    // 10: genswitch.v1.MergeInputOptions
-	(*DocumentNumbers)(nil),      // 11: genswitch.v1.DocumentNumbers
-	(*BuilderReply)(nil),         // 12: genswitch.v1.BuilderReply
-	(*EstimateBuildRequest)(nil), // 13: genswitch.v1.EstimateBuildRequest
-	(*NodeEstimate)(nil),         // 14: genswitch.v1.NodeEstimate
+	(*UnitID)(nil),                // 0: genswitch.v1.UnitID
+	(*ListUnitsRequest)(nil),      // 1: genswitch.v1.ListUnitsRequest
+	(*ListUnitsResponse)(nil),     // 2: genswitch.v1.ListUnitsResponse
+	(*ClaimUnitRequest)(nil),      // 3: genswitch.v1.ClaimUnitRequest
+	(*ClaimUnitResponse)(nil),     // 4: genswitch.v1.ClaimUnitResponse
+	(*ReserveWorkerRequest)(nil),  // 5: genswitch.v1.ReserveWorkerRequest
+	(*ReserveWorkerResponse)(nil), // 6: genswitch.v1.ReserveWorkerResponse
+	(*CopySegmentsRequest)(nil),   // 7: genswitch.v1.CopySegmentsRequest
+	(*RoundInterval)(nil),         // 8: genswitch.v1.RoundInterval
+	(*BuilderCommand)(nil),        // 9: genswitch.v1.BuilderCommand
+	(*TextList)(nil),              // 10: genswitch.v1.TextList
+	(*OrgTexts)(nil),              // 11: genswitch.v1.OrgTexts
+	(*MergeInputOptions)(nil),     // 12: genswitch.v1.MergeInputOptions
+	(*DocumentNumbers)(nil),       // 13: genswitch.v1.DocumentNumbers
+	(*BuilderReply)(nil),          // 14: genswitch.v1.BuilderReply
+	(*EstimateBuildRequest)(nil),  // 15: genswitch.v1.EstimateBuildRequest
+	(*NodeEstimate)(nil),          // 16: genswitch.v1.NodeEstimate
 }
 var file_build_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.ListUnitsResponse.units:type_name -> genswitch.v1.UnitID
 	0,  // 1: genswitch.v1.ClaimUnitRequest.unit:type_name -> genswitch.v1.UnitID
-	0,  // 2: genswitch.v1.CopySegmentsRequest.unit:type_name -> genswitch.v1.UnitID
-	6,  // 3: genswitch.v1.CopySegmentsRequest.round:type_name -> genswitch.v1.RoundInterval
-	8,  // 4: genswitch.v1.BuilderCommand.texts:type_name -> genswitch.v1.TextList
-	9,  // 5: genswitch.v1.BuilderCommand.orgs:type_name -> genswitch.v1.OrgTexts
-	10, // 6: genswitch.v1.BuilderCommand.merge_options:type_name -> genswitch.v1.MergeInputOptions
-	11, // 7: genswitch.v1.BuilderReply.merged:type_name -> genswitch.v1.DocumentNumbers
-	3,  // 8: genswitch.v1.Segments.ClaimUnit:input_type -> genswitch.v1.ClaimUnitRequest
-	1,  // 9: genswitch.v1.Segments.ListUnits:input_type -> genswitch.v1.ListUnitsRequest
-	13, // 10: genswitch.v1.Segments.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
-	4,  // 11: genswitch.v1.Segments.ClaimUnit:output_type -> genswitch.v1.ClaimUnitResponse
-	2,  // 12: genswitch.v1.Segments.ListUnits:output_type -> genswitch.v1.ListUnitsResponse
-	14, // 13: genswitch.v1.Segments.EstimateBuild:output_type -> genswitch.v1.NodeEstimate
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // 2: genswitch.v1.ReserveWorkerRequest.texts:type_name -> genswitch.v1.CopySegmentsRequest
+	0,  // 3: genswitch.v1.CopySegmentsRequest.unit:type_name -> genswitch.v1.UnitID
+	8,  // 4: genswitch.v1.CopySegmentsRequest.round:type_name -> genswitch.v1.RoundInterval
+	10, // 5: genswitch.v1.BuilderCommand.texts:type_name -> genswitch.v1.TextList
+	11, // 6: genswitch.v1.BuilderCommand.orgs:type_name -> genswitch.v1.OrgTexts
+	12, // 7: genswitch.v1.BuilderCommand.merge_options:type_name -> genswitch.v1.MergeInputOptions
+	13, // 8: genswitch.v1.BuilderReply.merged:type_name -> genswitch.v1.DocumentNumbers
+	3,  // 9: genswitch.v1.Segments.ClaimUnit:input_type -> genswitch.v1.ClaimUnitRequest
+	1,  // 10: genswitch.v1.Segments.ListUnits:input_type -> genswitch.v1.ListUnitsRequest
+	5,  // 11: genswitch.v1.Segments.ReserveWorker:input_type -> genswitch.v1.ReserveWorkerRequest
+	15, // 12: genswitch.v1.Segments.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
+	4,  // 13: genswitch.v1.Segments.ClaimUnit:output_type -> genswitch.v1.ClaimUnitResponse
+	2,  // 14: genswitch.v1.Segments.ListUnits:output_type -> genswitch.v1.ListUnitsResponse
+	6,  // 15: genswitch.v1.Segments.ReserveWorker:output_type -> genswitch.v1.ReserveWorkerResponse
+	16, // 16: genswitch.v1.Segments.EstimateBuild:output_type -> genswitch.v1.NodeEstimate
+	13, // [13:17] is the sub-list for method output_type
+	9,  // [9:13] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_build_proto_init() }
@@ -1089,7 +1246,7 @@ func file_build_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_build_proto_rawDesc), len(file_build_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

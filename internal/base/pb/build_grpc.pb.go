@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Segments_ClaimUnit_FullMethodName     = "/genswitch.v1.Segments/ClaimUnit"
 	Segments_ListUnits_FullMethodName     = "/genswitch.v1.Segments/ListUnits"
+	Segments_ReserveWorker_FullMethodName = "/genswitch.v1.Segments/ReserveWorker"
 	Segments_EstimateBuild_FullMethodName = "/genswitch.v1.Segments/EstimateBuild"
 )
 
@@ -35,6 +36,8 @@ type SegmentsClient interface {
 	ClaimUnit(ctx context.Context, in *ClaimUnitRequest, opts ...grpc.CallOption) (*ClaimUnitResponse, error)
 	// Returns the units of the replica's scan, to a replica that has restarted and so would plan other ones.
 	ListUnits(ctx context.Context, in *ListUnitsRequest, opts ...grpc.CallOption) (*ListUnitsResponse, error)
+	// Asks a node without a replica of the partition to build a unit. It starts at the first request for the unit's file.
+	ReserveWorker(ctx context.Context, in *ReserveWorkerRequest, opts ...grpc.CallOption) (*ReserveWorkerResponse, error)
 	// Indexes a sample of the node's documents, and keeps nothing.
 	EstimateBuild(ctx context.Context, in *EstimateBuildRequest, opts ...grpc.CallOption) (*NodeEstimate, error)
 }
@@ -67,6 +70,16 @@ func (c *segmentsClient) ListUnits(ctx context.Context, in *ListUnitsRequest, op
 	return out, nil
 }
 
+func (c *segmentsClient) ReserveWorker(ctx context.Context, in *ReserveWorkerRequest, opts ...grpc.CallOption) (*ReserveWorkerResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReserveWorkerResponse)
+	err := c.cc.Invoke(ctx, Segments_ReserveWorker_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *segmentsClient) EstimateBuild(ctx context.Context, in *EstimateBuildRequest, opts ...grpc.CallOption) (*NodeEstimate, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeEstimate)
@@ -88,6 +101,8 @@ type SegmentsServer interface {
 	ClaimUnit(context.Context, *ClaimUnitRequest) (*ClaimUnitResponse, error)
 	// Returns the units of the replica's scan, to a replica that has restarted and so would plan other ones.
 	ListUnits(context.Context, *ListUnitsRequest) (*ListUnitsResponse, error)
+	// Asks a node without a replica of the partition to build a unit. It starts at the first request for the unit's file.
+	ReserveWorker(context.Context, *ReserveWorkerRequest) (*ReserveWorkerResponse, error)
 	// Indexes a sample of the node's documents, and keeps nothing.
 	EstimateBuild(context.Context, *EstimateBuildRequest) (*NodeEstimate, error)
 	mustEmbedUnimplementedSegmentsServer()
@@ -105,6 +120,9 @@ func (UnimplementedSegmentsServer) ClaimUnit(context.Context, *ClaimUnitRequest)
 }
 func (UnimplementedSegmentsServer) ListUnits(context.Context, *ListUnitsRequest) (*ListUnitsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListUnits not implemented")
+}
+func (UnimplementedSegmentsServer) ReserveWorker(context.Context, *ReserveWorkerRequest) (*ReserveWorkerResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReserveWorker not implemented")
 }
 func (UnimplementedSegmentsServer) EstimateBuild(context.Context, *EstimateBuildRequest) (*NodeEstimate, error) {
 	return nil, status.Error(codes.Unimplemented, "method EstimateBuild not implemented")
@@ -166,6 +184,24 @@ func _Segments_ListUnits_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Segments_ReserveWorker_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReserveWorkerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SegmentsServer).ReserveWorker(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Segments_ReserveWorker_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SegmentsServer).ReserveWorker(ctx, req.(*ReserveWorkerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Segments_EstimateBuild_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(EstimateBuildRequest)
 	if err := dec(in); err != nil {
@@ -198,6 +234,10 @@ var Segments_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListUnits",
 			Handler:    _Segments_ListUnits_Handler,
+		},
+		{
+			MethodName: "ReserveWorker",
+			Handler:    _Segments_ReserveWorker_Handler,
 		},
 		{
 			MethodName: "EstimateBuild",

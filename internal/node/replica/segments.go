@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -26,6 +27,23 @@ func (r *replica) GetNodes() (self, leader generation.NodeID, voters []generatio
 	return generation.NodeID(r.registry.config.NodeID), leader, voters
 }
 
+// ListNonReplicas implements generation.Peers.
+func (r *replica) ListNonReplicas() (nodes []generation.NodeID) {
+	config := &r.registry.config
+	clusterMap, group := config.GetMap(), config.GetGroup(changelog.GroupID(r.id))
+	if clusterMap == nil || group == nil {
+		return nil
+	}
+	status := group.GetStatus()
+	for _, node := range clusterMap.Encoded.Nodes {
+		id := changelog.NodeID(node.Id)
+		if !node.IsDraining && node.DownMilliseconds == 0 && id != config.NodeID && !slices.Contains(status.Voters, id) && !slices.Contains(status.Learners, id) {
+			nodes = append(nodes, generation.NodeID(id))
+		}
+	}
+	return nodes
+}
+
 // DialNode implements generation.Peers.
 func (r *replica) DialNode(node generation.NodeID) (pb.SegmentsClient, error) {
 	connection, err := r.registry.config.DialNode(changelog.NodeID(node), transport.InteractiveTraffic)
@@ -39,11 +57,17 @@ const SegmentProtocol = "segments"
 func (r *replica) Download(ctx context.Context, node generation.NodeID, request *pb.CopySegmentsRequest, readTimeout time.Duration,
 	consume func(io.Reader) error,
 ) error {
-	address, found := r.registry.config.ResolveAddress(changelog.NodeID(node))
+	return r.registry.config.downloadFromNode(ctx, changelog.NodeID(node), SegmentProtocol, request, readTimeout, consume)
+}
+
+func (c *Config) downloadFromNode(ctx context.Context, node changelog.NodeID, protocol string, request transport.Message, readTimeout time.Duration,
+	consume func(io.Reader) error,
+) error {
+	address, found := c.ResolveAddress(node)
 	if !found {
 		return fmt.Errorf("node %d is not in the cluster map", node)
 	}
-	return r.registry.config.Pool.Download(ctx, transport.Target{Address: address, NodeID: uint64(node)}, SegmentProtocol, request, readTimeout, consume)
+	return c.Pool.Download(ctx, transport.Target{Address: address, NodeID: uint64(node)}, protocol, request, readTimeout, consume)
 }
 
 // serveGeneration runs handle on a generation of a local replica, without a read barrier.
@@ -80,6 +104,14 @@ func (s *segmentService) ListUnits(_ context.Context, request *pb.ListUnitsReque
 	})
 }
 
+// ReserveWorker implements pb.SegmentsServer.
+func (s *segmentService) ReserveWorker(_ context.Context, request *pb.ReserveWorkerRequest) (*pb.ReserveWorkerResponse, error) {
+	download := func(ctx context.Context, node generation.NodeID, request *pb.CopySegmentsRequest, readTimeout time.Duration, consume func(io.Reader) error) error {
+		return s.config.downloadFromNode(ctx, changelog.NodeID(node), SegmentProtocol, request, readTimeout, consume)
+	}
+	return &pb.ReserveWorkerResponse{IsReserved: s.indexer.ReserveWorker(request, download)}, nil
+}
+
 // GetUnsyncedIndexBytes is generation.Indexer.GetUnsyncedBytes.
 func (s *segmentService) GetUnsyncedIndexBytes() int64 { return s.indexer.GetUnsyncedBytes() }
 
@@ -104,6 +136,9 @@ func (s *segmentService) EstimateBuild(ctx context.Context, request *pb.Estimate
 func (s *segmentService) SendSegments(ctx context.Context, encoded []byte, response io.Writer) error {
 	request := &pb.CopySegmentsRequest{}
 	if err := request.UnmarshalVT(encoded); err != nil {
+		return err
+	}
+	if isReserved, err := s.indexer.SendRemoteUnit(ctx, request, response); isReserved {
 		return err
 	}
 	_, err := serveGeneration(s.host, request.PartitionId, request.GenerationId, request.GenerationUuid, func(g *generation.Index) (*struct{}, error) {

@@ -86,9 +86,13 @@ func (c *idleCache[Item]) takeIdleItems(timeout time.Duration) (taken []Item) {
 }
 
 // runWorker calls use with a worker process, which is kept for later if use succeeds.
-func (ix *Index) runWorker(priority builder.Priority, use func(*builder.Worker) error) (err error) {
-	key := string(priority) + ix.schemeKey
-	worker, found := ix.indexer.workers.takeItem(key)
+func (ix *Index) runWorker(priority builder.Priority, use func(*builder.Worker) error) error {
+	return ix.indexer.runWorker(priority, ix.schemeKey, use)
+}
+
+func (x *Indexer) runWorker(priority builder.Priority, schemeKey string, use func(*builder.Worker) error) (err error) {
+	key := string(priority) + schemeKey
+	worker, found := x.workers.takeItem(key)
 	if !found {
 		if worker, err = builder.StartWorker(priority); err != nil {
 			return errors.Join(errNoWorker, err)
@@ -100,7 +104,7 @@ func (ix *Index) runWorker(priority builder.Priority, use func(*builder.Worker) 
 		worker.Stop()
 		return err
 	}
-	for _, evicted := range ix.indexer.workers.putItem(key, worker, residentBytes) {
+	for _, evicted := range x.workers.putItem(key, worker, residentBytes) {
 		evicted.Stop()
 	}
 	return nil

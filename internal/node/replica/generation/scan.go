@@ -134,7 +134,7 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	}
 	if ctx.Err() == nil {
 		ix.indexer.Logger.Info("finished a scan", "partition", ix.partition, "generation", ix.GetSettings().Name,
-			"bytes", scannedBytes, "built_bytes", pass.GetBuiltBytes(),
+			"bytes", scannedBytes, "built_bytes", pass.GetBuiltBytes(), "delegated_bytes", pass.GetDelegatedBytes(),
 			"duration", catchUpStart.Sub(start).Round(time.Millisecond),
 			"catch_up_bytes", catchUpBytes, "catch_up_duration", time.Since(catchUpStart).Round(time.Millisecond))
 	}

@@ -27,18 +27,23 @@ func (ix *Index) GetScan() *build.Scan { return ix.bulk.Scan }
 // buildTarget implements build.Target.
 type buildTarget struct{ ix *Index }
 
-func (t buildTarget) BuildFile(ctx context.Context, priority builder.Priority, hinted []store.HintedText, orgs []*pb.OrgTexts,
+func (t buildTarget) GetScheme() []byte { return t.ix.GetSettings().Scheme }
+
+func (t buildTarget) LocateTexts(hinted []store.HintedText) (*pb.TextList, error) {
+	texts, err := t.ix.indexer.Store.ListTexts(hinted)
+	if err == nil {
+		texts.IsPaging = t.ix.indexer.Pressure.IsPaging()
+	}
+	return texts, err
+}
+
+func (t buildTarget) BuildFile(ctx context.Context, priority builder.Priority, texts *pb.TextList, orgs []*pb.OrgTexts,
 	onBuilt func(time.Duration),
 ) (build.File, error) {
 	ix, class := t.ix, overdueClass
 	if priority == builder.IdlePriority {
 		class = unitClass
 	}
-	texts, err := ix.indexer.Store.ListTexts(hinted)
-	if err != nil {
-		return nil, err
-	}
-	texts.IsPaging = ix.indexer.Pressure.IsPaging()
 	return convertFile(ix.files.createFile(func(path string) (err error) {
 		buildFile := func(worker *builder.Worker) error {
 			return worker.BuildFile(ctx, ix.GetSettings().Scheme, path, texts, orgs)

@@ -31,10 +31,14 @@ type replicaSet struct {
 	damageCopy      func([]byte) error
 	// lostNode refuses all downloads.
 	lostNode NodeID
+	// lostTextBytes is cut from the end of the texts of each delegated unit.
+	lostTextBytes int
 	// stallsFiles makes each response stop after its first signal.
 	stallsFiles bool
 	// readerCount is the number of last replicas that are no voters.
 	readerCount int
+	// nonReplicaCount is the number of last fixtures that hold no replica. They are no readers.
+	nonReplicaCount int
 	// sentFileCounts is indexed like replicas.
 	sentFileCounts [16]atomic.Int64
 }
@@ -52,10 +56,21 @@ type (
 )
 
 func (p replicaPeers) GetNodes() (self, leader NodeID, voters []NodeID) {
-	for i := range len(p.set.replicas) - p.set.readerCount {
+	for i := range len(p.set.replicas) - p.set.readerCount - p.set.nonReplicaCount {
 		voters = append(voters, NodeID(i+1))
 	}
 	return p.self, 1, voters
+}
+
+func (p replicaPeers) ListNonReplicas() (nodes []NodeID) {
+	for i := range p.set.nonReplicaCount {
+		nodes = append(nodes, NodeID(len(p.set.replicas)-i))
+	}
+	return nodes
+}
+
+func (c peerClient) ReserveWorker(_ context.Context, request *pb.ReserveWorkerRequest, _ ...grpc.CallOption) (*pb.ReserveWorkerResponse, error) {
+	return &pb.ReserveWorkerResponse{IsReserved: c.target.indexer.ReserveWorker(request, c.target.peers.Download)}, nil
 }
 
 func (p replicaPeers) DialNode(node NodeID) (pb.SegmentsClient, error) {
@@ -77,8 +92,15 @@ func (p replicaPeers) Download(ctx context.Context, node NodeID, request *pb.Cop
 		return errors.New("connection refused")
 	}
 	var response bytes.Buffer
-	if err := p.set.replicas[node-1].index.SendSegments(ctx, request, &response); err != nil {
+	isReserved, err := p.set.replicas[node-1].indexer.SendRemoteUnit(ctx, request, &response)
+	if !isReserved {
+		err = p.set.replicas[node-1].index.SendSegments(ctx, request, &response)
+	}
+	if err != nil {
 		return err
+	}
+	if request.RequestsTexts {
+		return consume(io.LimitReader(&response, int64(response.Len()-p.set.lostTextBytes)))
 	}
 	if response.Len() > maxSignalBytes {
 		p.set.copiedFileCount.Add(1)

@@ -18,8 +18,8 @@ const (
 	// claimPollInterval separates the questions about a unit that is unclaimed or overdue.
 	claimPollInterval = 100 * time.Millisecond
 	spacePollInterval = 100 * time.Millisecond
-	// unitSpaceFactor is the disk space that a unit claims for each byte of text. A file of distinct terms is larger than its text.
-	unitSpaceFactor = 3
+	// UnitSpaceFactor is the disk space that a unit claims for each byte of text. A file of distinct terms is larger than its text.
+	UnitSpaceFactor = 3
 )
 
 // unitAttempts obtains the file of one unit. It starts with one attempt, which builds the unit or copies it
@@ -66,7 +66,7 @@ func (s *Scan) startUnit(started *unit) error {
 	if err := s.Capacity.slots.Acquire(s.Context, 1); err != nil {
 		return err
 	}
-	releaseSpace, mustWait, spaceErr := s.Target.ClaimSpace(unitSpaceFactor * started.bytes)
+	releaseSpace, mustWait, spaceErr := s.Target.ClaimSpace(UnitSpaceFactor * started.bytes)
 	if mustWait {
 		s.Capacity.slots.Release(1)
 		return spaceErr
@@ -85,11 +85,13 @@ func (s *Scan) startUnit(started *unit) error {
 		// Two thirds of the units wait for their builders. Their claims would fill a small disk, and leave this node's workers without units.
 		a.endSpaceClaim()
 	}
+	s.Capacity.progress.addBytes(started.bytes, 0)
 	s.Target.StartGoroutine(func() {
 		if err := cmp.Or(a.indexUnit(source), spaceErr); err != nil && s.Context.Err() == nil {
 			s.Logger.Warn("a unit of the scan failed and is left to a later pass", "error", err)
 		}
 		a.endSpaceClaim()
+		s.Capacity.progress.addBytes(0, started.bytes)
 		s.Capacity.ActiveUnitCount.Add(-1)
 		s.Capacity.slots.Release(1)
 		close(started.finished)
@@ -102,7 +104,7 @@ func (a *unitAttempts) claimSpace() error {
 	a.spaceMutex.Lock()
 	defer a.spaceMutex.Unlock()
 	for a.releaseSpace == nil {
-		release, mustWait, err := a.Target.ClaimSpace(unitSpaceFactor * a.unit.bytes)
+		release, mustWait, err := a.Target.ClaimSpace(UnitSpaceFactor * a.unit.bytes)
 		if err == nil {
 			a.releaseSpace = release
 		} else if !mustWait || !ctxtime.TrySleep(a.context, spacePollInterval) {
@@ -127,6 +129,7 @@ func (a *unitAttempts) indexUnit(source NodeID) (err error) {
 	if source != 0 {
 		file, err = a.obtainFile(source)
 	}
+	a.endDelegation()
 	// Peers need not wait for this node's disk.
 	a.unit.file, a.unit.parts = file, nil
 	if close(a.unit.obtained); file == nil {
@@ -183,7 +186,9 @@ func (a *unitAttempts) chooseSource() (source NodeID) {
 			}
 			units.endBuild()
 		} else if source == 0 {
-			source = a.findBuilder(a.unit, 0, 0)
+			if source = a.findBuilder(a.unit, 0, 0); source == 0 && units.FreeCopyCount.Load() > 0 {
+				source = a.delegateUnit()
+			}
 		}
 		// The leader can remember a claim from before this node's restart.
 		if source == a.self && units.reserveBuild() || source != 0 && source != a.self && units.FreeCopyCount.Load() > 0 {
@@ -282,7 +287,11 @@ func (a *unitAttempts) buildUnit(priority builder.Priority) (File, error) {
 	if err := a.claimSpace(); err != nil {
 		return nil, err
 	}
-	texts, orgs := a.unit.listTexts()
+	hinted, orgs := listTexts(a.unit.parts, a.unit.bytes)
+	texts, err := a.Target.LocateTexts(hinted)
+	if err != nil {
+		return nil, err
+	}
 	return a.Target.BuildFile(a.context, priority, texts, orgs, func(duration time.Duration) {
 		if priority == builder.IdlePriority {
 			a.Capacity.recordBuild(a.unit.bytes, duration)
@@ -290,10 +299,10 @@ func (a *unitAttempts) buildUnit(priority builder.Priority) (File, error) {
 	})
 }
 
-func (u *unit) listTexts() (hinted []store.HintedText, orgs []*pb.OrgTexts) {
+func listTexts(parts []unitPart, plannedBytes int64) (hinted []store.HintedText, orgs []*pb.OrgTexts) {
 	// Texts may have grown since the plan. A later pass indexes those that do not fit.
-	freeBytes := u.bytes + maxUnitBytes
-	for _, part := range u.parts {
+	freeBytes := plannedBytes + maxUnitBytes
+	for _, part := range parts {
 		hinted = append(hinted, part.listTexts(&freeBytes)...)
 		orgs = append(orgs, &pb.OrgTexts{Org: part.org.GetCatalog().Name, EndIndex: uint32(len(hinted))})
 	}

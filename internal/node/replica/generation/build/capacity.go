@@ -41,6 +41,10 @@ type Capacity struct {
 	FreeCopyCount atomic.Int64
 	// released is signaled when a build or a copy ends.
 	released chan struct{}
+	progress progress
+	// delegations bounds the units that other nodes are building for this one.
+	delegations *semaphore.Weighted
+	candidates  candidateCursor
 
 	mutex                    sync.Mutex
 	builtBytes, buildSeconds float64
@@ -54,6 +58,7 @@ func NewCapacity(getWorkerCount func() int, coreCount int) *Capacity {
 	c := &Capacity{
 		getWorkerCount: getWorkerCount, sendSlots: map[NodeID]*semaphore.Weighted{}, copyQueues: map[NodeID]*copyQueue{}, MinUnitBytes: defaultMinUnitBytes,
 		slots: semaphore.NewWeighted(int64(unitsPerCore * (coreCount + 1))), released: make(chan struct{}, 1),
+		delegations: semaphore.NewWeighted(int64(coreCount)),
 	}
 	c.FreeCopyCount.Store(int64(copiesPerCore * (coreCount + 1)))
 	return c

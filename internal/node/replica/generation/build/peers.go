@@ -27,6 +27,8 @@ type NodeID uint64
 type Peers interface {
 	// GetNodes returns this node, the partition's leader or 0, and the nodes of all voters.
 	GetNodes() (self, leader NodeID, voters []NodeID)
+	// ListNonReplicas returns the nodes that are in service and have no replica of the partition.
+	ListNonReplicas() []NodeID
 	// DialNode does not block.
 	DialNode(node NodeID) (pb.SegmentsClient, error)
 	// Download passes to consume what SendSegments writes on node. A read fails after readTimeout.

@@ -94,7 +94,7 @@ func TestUnitStaysWithinItsLimitWhenTextsGrow(t *testing.T) {
 	const textBytes = 512 << 10
 	putTexts(2, "grown"+strings.Repeat(" ", textBytes))
 
-	texts, _ := units[0].listTexts()
+	texts, _ := listTexts(units[0].parts, units[0].bytes)
 	require.NotEmpty(t, texts)
 	require.LessOrEqual(t, len(texts), maxUnitBytes/textBytes+1)
 }

@@ -39,8 +39,10 @@ type Org interface {
 
 // Target is the index that a Scan fills. AttachFile or DiscardFile must follow each file from BuildFile or ReceiveFile.
 type Target interface {
+	GetScheme() []byte
+	LocateTexts(texts []store.HintedText) (*pb.TextList, error)
 	// BuildFile waits for a worker with priority, and passes that worker's time to onBuilt.
-	BuildFile(ctx context.Context, priority builder.Priority, texts []store.HintedText, orgs []*pb.OrgTexts, onBuilt func(time.Duration)) (File, error)
+	BuildFile(ctx context.Context, priority builder.Priority, texts *pb.TextList, orgs []*pb.OrgTexts, onBuilt func(time.Duration)) (File, error)
 	ReceiveFile(input io.Reader) (File, error)
 	AttachFile(file File) error
 	DiscardFile(file File)
@@ -92,11 +94,13 @@ type unit struct {
 	// isShared means that the partition's other replicas plan the same unit.
 	isShared bool
 	// mayBeIndexed means that files from before the scan may hold the unit's documents.
-	mayBeIndexed bool
-	isBuiltHere  atomic.Bool
+	mayBeIndexed             bool
+	isBuiltHere, isDelegated atomic.Bool
 	// receivingCount is the number of copies of the file that are arriving or complete.
 	receivingCount atomic.Int32
 	sends          unitSends
+	// delegatedParts is parts while another node may ask for their texts.
+	delegatedParts atomic.Pointer[[]unitPart]
 
 	// file is valid once obtained is closed. It is nil if the unit was skipped or has failed.
 	file               File
@@ -124,6 +128,11 @@ func (p *Pass) GetBytes() int64 { return sumBytes(p.units) }
 // GetBuiltBytes returns the cost of the units that this replica has indexed itself.
 func (p *Pass) GetBuiltBytes() int64 {
 	return sumBytes(slices.DeleteFunc(slices.Clone(p.units), func(u *unit) bool { return !u.isBuiltHere.Load() }))
+}
+
+// GetDelegatedBytes returns the cost of the units that this replica has given to nodes without a replica.
+func (p *Pass) GetDelegatedBytes() int64 {
+	return sumBytes(slices.DeleteFunc(slices.Clone(p.units), func(u *unit) bool { return !u.isDelegated.Load() }))
 }
 
 func sumBytes(units []*unit) (count int64) {
@@ -165,6 +174,7 @@ func (s *Scan) PublishUnits(pass *Pass, mayBeIndexed bool) {
 // RunPass returns the cost of pass, once each unit is built, copied or given up.
 func (s *Scan) RunPass(pass *Pass) int64 {
 	s.Capacity.recordBuild(0, 0) // Idle workers were not starved.
+	defer s.Capacity.progress.startPass(pass.GetBytes())()
 	for i, cost := range computeUnitCosts(pass.units) {
 		s.submitUnit(pass.units[i], cost)
 	}

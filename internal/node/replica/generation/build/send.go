@@ -104,6 +104,15 @@ func (s *Scan) SendUnit(ctx context.Context, request *pb.CopySegmentsRequest, ou
 	s.mutex.Lock()
 	sent, response := s.units[decodeUnitID(request.Unit)], unitResponse{request, output}
 	s.mutex.Unlock()
+	if request.RequestsTexts {
+		return s.sendTexts(sent, pacedOutput)
+	}
+	return s.Capacity.sendUnit(ctx, sent, response, pacedOutput)
+}
+
+// sendUnit accepts a nil unit.
+func (c *Capacity) sendUnit(ctx context.Context, sent *unit, response unitResponse, pacedOutput io.Writer) error {
+	request := response.request
 	if sent != nil && !request.RequiresFinishedUnit {
 		if err := response.waitWithSignals(ctx, sent.waitUntilObtained); err != nil {
 			return err
@@ -130,13 +139,13 @@ func (s *Scan) SendUnit(ctx context.Context, request *pb.CopySegmentsRequest, ou
 	} else if holder != 0 {
 		return response.writeSignal(redirectSignal, binary.LittleEndian.AppendUint64(nil, uint64(holder))...)
 	}
-	err = s.sendInTurn(ctx, response, sent.file, pacedOutput)
+	err = c.sendInTurn(ctx, response, sent.file, pacedOutput)
 	sent.sends.finishSend(NodeID(request.NodeId), err)
 	return err
 }
 
-func (s *Scan) sendInTurn(ctx context.Context, response unitResponse, file File, output io.Writer) error {
-	slots := s.Capacity.getSendSlots(NodeID(response.request.NodeId))
+func (c *Capacity) sendInTurn(ctx context.Context, response unitResponse, file File, output io.Writer) error {
+	slots := c.getSendSlots(NodeID(response.request.NodeId))
 	if err := response.waitWithSignals(ctx, func(ctx context.Context) error { return slots.Acquire(ctx, 1) }); err != nil {
 		return err
 	}

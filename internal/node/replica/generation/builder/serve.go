@@ -9,13 +9,11 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
-	"unsafe"
 
 	"github.com/genswitch/genswitch/internal/base/frame"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
-	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
 const pipeBufferBytes = 256 << 10
@@ -62,7 +60,11 @@ func Serve(input io.Reader, output io.Writer, priority Priority) error {
 		case command.ReturnsFile:
 			reply.File, err = s.takeReturnedFile()
 		case command.OutputPath != "":
-			err = writeFile(command.OutputPath, func(file io.Writer) error { return s.buildUnit(&command, file) })
+			texts := ReadStoredTexts(command.Texts, command.Orgs)
+			if command.Texts == nil {
+				texts = ReadTexts(reader)
+			}
+			err = writeFile(command.OutputPath, func(file io.Writer) error { return s.buildUnit(texts, command.MaxMemoryBytes, file) })
 		default:
 			continue
 		}
@@ -102,21 +104,16 @@ func (s *server) applyCommand(command *pb.BuilderCommand) error {
 }
 
 // buildUnit writes each segment as soon as it is finished, because those of a unit can be ten times as large as its text.
-func (s *server) buildUnit(command *pb.BuilderCommand, file io.Writer) error {
+func (s *server) buildUnit(texts TextSource, maxMemoryBytes int64, file io.Writer) error {
 	s.output = segment.NewFileWriter(file)
-	orgs := command.Orgs
-	err := store.ReadListedTexts(cmp.Or(command.Texts, &pb.TextList{}), func(index int, key store.TextKey, id, text []byte) error {
-		for index >= int(orgs[0].EndIndex) {
-			orgs = orgs[1:]
-		}
+	err := texts(func(org string, text Text) error {
 		// Only a unit may have several segments of one organization. A round's task is one segment.
-		if s.builder.IsFull(command.MaxMemoryBytes) {
+		if s.builder.IsFull(maxMemoryBytes) {
 			if err := s.finishSegment(); err != nil {
 				return err
 			}
 		}
-		borrowedID := unsafe.String(unsafe.SliceData(id), len(id)) // AddText does not retain it.
-		return s.addText(orgs[0].Org, Text{borrowedID, key.Key.DocumentHash, uint64(key.Timestamp), text})
+		return s.addText(org, text)
 	})
 	return cmp.Or(err, s.finishSegment(), s.output.Finish())
 }
