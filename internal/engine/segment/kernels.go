@@ -64,16 +64,6 @@ func selectByBitmapPortable(kept, positions []uint32, bitmap []byte, offset, shi
 	return kept[:count]
 }
 
-// intersectPortable writes the common elements of two increasing sequences to output, which is as long as left.
-func intersectPortable(output, left, right []uint32) (count int) {
-	for i, j := 0, 0; i < len(left) && j < len(right); {
-		isAtMost, isAtLeast := 1+maskBelow(right[j], left[i]), 1+maskBelow(left[i], right[j])
-		output[count] = left[i]
-		i, j, count = i+isAtMost, j+isAtLeast, count+isAtMost&isAtLeast
-	}
-	return count
-}
-
 // countBeforePortable replaces each of buckets by the number of positions in the buckets before it.
 func (l *PositionList) countBeforePortable(buckets []uint32) {
 	for i, bucket := range buckets {

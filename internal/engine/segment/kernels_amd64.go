@@ -18,27 +18,12 @@ func countBeforeBMI2(buckets []uint32, samples, bits *byte)
 func decodePositionsAVX2(values []uint32, data *byte, bit, lowBit, bucket, width uint64, offsets *[256][8]byte)
 
 //go:noescape
-func intersectAVX2(output, left, right []uint32) int
-
-//go:noescape
 func selectByBitmapAVX2(positions []uint32, bitmap *byte, offset, shift uint32, indexes *[256][8]byte) (count int)
 
 // prefetchBytes starts loading data into the CPU cache.
 //
 //go:noescape
 func prefetchBytes(data []byte)
-
-func intersect(output, left, right []uint32) int {
-	if !hasAVX2AndBMI2 {
-		return intersectPortable(output, left, right)
-	}
-	const blockSize = 8
-	leftPadding, rightPadding := left[len(left):][:blockSize], right[len(right):][:blockSize]
-	for i := range blockSize {
-		leftPadding[i], rightPadding[i] = NoPosition, NoPosition-1
-	}
-	return intersectAVX2(output, left, right)
-}
 
 func addLevelBounds(sums []float32, levels []byte, bounds *[LevelCount]float32) {
 	if cpu.X86.HasAVX2 {
@@ -101,6 +86,10 @@ func (l *PositionList) decodePositions(values []uint32, bucket, first uint) {
 	const maxVectorWidth = 25
 	if hasAVX2AndBMI2 && l.lowWidth <= maxVectorWidth {
 		bit, lowBit := uint(l.bucketsOffset)+bucket+first, uint(l.lowOffset)+first*uint(l.lowWidth)
+		if hasAVX512VBMI2 {
+			decodePositionsAVX512(values, &l.data[0], uint64(bit), uint64(lowBit), uint64(bucket), uint64(l.lowWidth), &bitOffsets)
+			return
+		}
 		decodePositionsAVX2(values, &l.data[0], uint64(bit), uint64(lowBit), uint64(bucket), uint64(l.lowWidth), &bitsByRank)
 	} else {
 		l.decodePositionsPortable(values, bucket, first)

@@ -257,67 +257,6 @@ group:
 	VZEROUPPER
 	RET
 
-// COMPARE_TWO sets each lane of result whose element of Y0 equals one of the two at offset from SI.
-#define COMPARE_TWO(offset, result) \
-	VPBROADCASTD (offset)(SI), Y1;   \
-	VPBROADCASTD (offset+4)(SI), Y2; \
-	VPCMPEQD     Y0, Y1, Y1;         \
-	VPCMPEQD     Y0, Y2, Y2;         \
-	VPOR         Y1, Y2, result
-
-// func intersectAVX2(output, left, right []uint32) int
-TEXT ·intersectAVX2(SB), NOSPLIT, $0-80
-	MOVQ output_base+0(FP), R10
-	MOVQ output_len+8(FP), R11
-	MOVQ left_base+24(FP), DI
-	MOVQ left_len+32(FP), R8
-	LEAQ (DI)(R8*4), R8
-	MOVQ right_base+48(FP), SI
-	MOVQ right_len+56(FP), R9
-	LEAQ (SI)(R9*4), R9
-	XORL DX, DX
-
-	// Each step compares 8 elements of one side with 8 of the other, and passes those that end first.
-loop:
-	VMOVDQU   (DI), Y0
-	COMPARE_TWO(0, Y3)
-	COMPARE_TWO(8, Y4)
-	COMPARE_TWO(16, Y5)
-	COMPARE_TWO(24, Y6)
-	VPOR      Y3, Y4, Y3
-	VPOR      Y5, Y6, Y5
-	VPOR      Y3, Y5, Y3
-	VMOVMSKPS Y3, AX
-	TESTL     AX, AX
-	JZ        advance
-
-store:
-	TZCNTL AX, BX
-	MOVL   (DI)(BX*4), BX
-	MOVL   BX, (R10)(DX*4)
-	INCQ   DX
-	CMPQ   DX, R11
-	JCC    done
-	BLSRL  AX, AX
-	JNZ    store
-
-advance:
-	MOVL    28(DI), AX
-	LEAQ    32(DI), BX
-	LEAQ    32(SI), CX
-	CMPL    AX, 28(SI)
-	CMOVQLS BX, DI
-	CMOVQCC CX, SI
-	CMPQ    DI, R8
-	JCC     done
-	CMPQ    SI, R9
-	JCS     loop
-
-done:
-	MOVQ DX, ret+72(FP)
-	VZEROUPPER
-	RET
-
 // func prefetchBytes(data []byte)
 TEXT ·prefetchBytes(SB), NOSPLIT, $0-24
 	MOVQ data_base+0(FP), SI

@@ -34,8 +34,6 @@ func (l *PositionList) decodePositions(values []uint32, bucket, first uint) {
 	l.decodePositionsPortable(values, bucket, first)
 }
 
-func intersect(output, left, right []uint32) int { return intersectPortable(output, left, right) }
-
 // prefetchBytes leaves sequential reads to the processor's own prefetcher.
 func prefetchBytes([]byte) {}
 

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/blockcache"
 )
@@ -174,64 +173,3 @@ func (l *PositionList) IsScanCheaper(start, end uint32, seekCount int) bool {
 	return bucketCount+bucketCount/2 <= seekCount*getPositionsPerSeek()
 }
 
-// Intersector holds the buffers for intersecting position lists.
-type Intersector struct{ decoded, common []uint32 }
-
-// SelectPresent removes those of increasing positions that list lacks. They must be below the segment's position count.
-// It may overwrite the rest of their capacity.
-func (x *Intersector) SelectPresent(list *PositionList, positions []uint32) []uint32 {
-	if len(positions) == 0 {
-		return positions
-	}
-	start, end := positions[0], positions[len(positions)-1]+1
-	if !list.IsScanCheaper(start, end, len(positions)) {
-		return list.seekPositions(positions)
-	}
-	if x.decoded = list.AppendRange(x.decoded[:0], start, end); len(x.decoded) == 0 {
-		return positions[:0]
-	}
-	x.common = resize(x.common, len(positions)+kernelPadding)
-	count := intersect(x.common[:len(positions)], slices.Grow(positions, kernelPadding), x.decoded)
-	return append(positions[:0], x.common[:count]...)
-}
-
-// seekPositions is SelectPresent for few positions. No branch depends on a usual bucket, so their cache misses overlap.
-func (l *PositionList) seekPositions(positions []uint32) []uint32 {
-	const batchSize = 64
-	data, width, kept := l.data, uint(l.lowWidth)&63, positions[:0]
-	// lowestBits has the lowest bit of each element of a packed word.
-	lowestBits := uint64(1)
-	for shift := width; shift < 64; shift *= 2 {
-		lowestBits |= lowestBits << shift
-	}
-	var indexes [batchSize]uint32
-	for ; len(positions) > 0; positions = positions[min(len(positions), batchSize):] {
-		batch := positions[:min(len(positions), batchSize)]
-		for i, position := range batch {
-			indexes[i] = uint32(uint(position) >> width)
-		}
-		for _, position := range batch {
-			if l.requireRange(position, position) {
-				break
-			}
-		}
-		l.countBefore(indexes[:len(batch)])
-		var present uint64
-		for i, position := range batch {
-			index := uint(indexes[i])
-			lowBitCount := width * uint(bits.TrailingZeros64(^loadBits(data, uint(l.bucketsOffset)+uint(position)>>width+index)))
-			differences := loadBits(data, uint(l.lowOffset)+index*width) ^ uint64(position)&(1<<width-1)*lowestBits
-			zeros := (differences - lowestBits) &^ differences & (lowestBits << ((width - 1) & 63)) & (1<<(lowBitCount&63) - 1)
-			if lowBitCount > maxRunBits {
-				if zeros = 0; l.HasPositionIn(position, position+1) {
-					zeros = 1
-				}
-			}
-			present |= -zeros >> 63 << (i & 63)
-		}
-		for ; present != 0; present &= present - 1 {
-			kept = append(kept, batch[bits.TrailingZeros64(present)])
-		}
-	}
-	return kept
-}

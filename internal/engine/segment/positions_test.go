@@ -69,12 +69,8 @@ func TestPositionListEqualsSlice(t *testing.T) {
 		slices.Sort(probes)
 		probes = slices.Compact(probes)
 		expected := slices.DeleteFunc(slices.Clone(probes), func(probe uint32) bool { return !slices.Contains(positions, probe) })
-		common := make([]uint32, len(probes))
-		common = common[:intersectPortable(common, probes, positions)]
-		for _, actual := range [][]uint32{common, list.seekPositions(slices.Clone(probes)), new(Intersector).SelectPresent(&list, probes)} {
-			if !slices.Equal(actual, expected) {
-				t.Fatalf("present positions=%v, expected %v", actual, expected)
-			}
+		if actual := new(Intersector).SelectPresent(&list, probes); !slices.Equal(actual, expected) {
+			t.Fatalf("present positions=%v, expected %v", actual, expected)
 		}
 		blocks.Require(list.data)
 		portableCounts, decoded := slices.Clone(buckets), make([]uint32, len(positions))
