@@ -214,15 +214,18 @@ func (s *planner) listReadableRanges(workCount, rangeCost int) []documentRange {
 		return s.ranges
 	}
 	maxGap := uint32(int(documentCount) * rangeCost / workCount)
-	for i, word := range s.mask {
-		if word == 0 {
+	for i, mask := 0, s.mask; i < len(mask); i++ {
+		if mask[i] == 0 {
 			continue
 		}
 		first, last := uint32(64*i), len(s.ranges)-1
+		for i+1 < len(mask) && mask[i+1] != 0 {
+			i++
+		}
 		if last < 0 || first > s.ranges[last].end+maxGap {
 			s.ranges, last = append(s.ranges, documentRange{first: first}), last+1
 		}
-		s.ranges[last].end = min(first+64, documentCount)
+		s.ranges[last].end = min(uint32(64*i+64), documentCount)
 	}
 	return s.ranges
 }

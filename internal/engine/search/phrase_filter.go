@@ -46,20 +46,18 @@ func (s *matcher) selectByPhrase(band []pendingDocument, phrase *queryplan.Seque
 		sourceIndex := band[0].sourceIndex
 		source, tokens := s.lookup.view.sources[sourceIndex], s.orderPhrase(phrase, sourceIndex)
 		list := &s.lookup.getPostings(int(sourceIndex))[tokens[0].Term].PositionList
+		r.documents = r.documents[:0]
 		for i := 0; i < min(len(band), maxBatchSize) && band[i].sourceIndex == sourceIndex && (i == 0 || band[i].document > band[i-1].document); i++ {
-			r.requests = append(r.requests, positionRequest{segment: source, list: list, document: band[i].document})
+			r.documents = append(r.documents, band[i].document)
 		}
-		requests, count := r.prefetchRequests(), 0
-		for r.positions = r.positions[:0]; count < len(requests) && len(r.positions) < maxDecodedCount; count++ {
-			r.positions = list.AppendRange(r.positions, requests[count].start, requests[count].end)
-		}
+		ranges, count := r.findRanges(source, r.documents), 0
+		r.positions, count = r.rangeReader.AppendRanges(list, r.positions[:0], ranges, maxDecodedCount)
 		positions, _ := s.selectPhrasePositions(sourceIndex, tokens, tokens[0].Term, r.positions)
 		for i := 0; i < count && len(positions) > 0; i++ {
-			if findPosition(positions, requests[i].start) < requests[i].end {
+			if findPosition(positions, ranges[2*i]) < ranges[2*i+1] {
 				kept = append(kept, band[i])
 			}
 		}
-		r.finishRequests()
 		band = band[count:]
 	}
 	return kept

@@ -43,9 +43,11 @@ type positionRequest struct {
 type positionReader struct {
 	prefetcher           segment.Prefetcher
 	intersector          segment.Intersector
+	rangeReader          segment.RangeReader
 	requests             []positionRequest
 	positions, documents []uint32
 	ranges, scanned      []uint32 // of probePositions
+	readable             []uint32 // limits, of visitReadable
 }
 
 // prefetchRequests prepares reading r.requests. Each is a chain of cache misses, so it takes each step for

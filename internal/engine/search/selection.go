@@ -67,21 +67,29 @@ func (s *matcher) decodeSelected(postings *segment.Postings, visit func(position
 func (s *matcher) visitReadable(list *segment.PositionList, visit func(positions []uint32) error) error {
 	r, source := &s.reader, s.source.segment
 	maxPositionCount := uint32(min(uint64(source.GetPositionCount())*maxDecodedCount/uint64(list.GetCount()), 8*rangePositionCount))
-	if r.positions = r.positions[:0]; list.GetCount() <= maxDecodedCount {
+	if list.GetCount() <= maxDecodedCount {
 		maxPositionCount = segment.NoPosition
 	}
+	r.readable = r.readable[:0]
 	for _, readable := range s.listReadableRanges(list.GetCount(), positionsPerSeek) {
+		if maxPositionCount == segment.NoPosition {
+			r.readable = append(r.readable, readable.first, readable.end)
+			continue
+		}
 		for first, end := range listRanges(source, readable.first, readable.end, maxPositionCount) {
-			if r.positions = list.AppendRange(r.positions, source.GetStart(first), source.GetStart(end)); len(r.positions) < maxDecodedCount/4 {
-				continue
-			}
-			if err := visit(r.positions); err != nil {
-				return err
-			}
-			r.positions = r.positions[:0]
+			r.readable = append(r.readable, first, end)
 		}
 	}
-	return visit(r.positions)
+	source.FindStarts(r.readable)
+	for limits := r.readable; len(limits) > 0; {
+		var count int
+		r.positions, count = r.rangeReader.AppendRanges(list, r.positions[:0], limits[:min(len(limits), 2*maxBatchSize)], maxDecodedCount/4)
+		if err := visit(r.positions); err != nil {
+			return err
+		}
+		limits = limits[2*count:]
+	}
+	return nil
 }
 
 // visitDocuments visits those of documents that have positions in list.

@@ -104,7 +104,7 @@ func (s *stepper) selectChampions() (best *termList) {
 // hasRarePhrase reports whether the rarest required term is in a phrase that would hardly fill the page
 // with champions, if its words were independent.
 func (s *stepper) hasRarePhrase() bool {
-	const maxMatchesPerHit = 256
+	const maxMatchesPerHit = 1024
 	phrase := s.findRequiredPhrase(s.lists[0].term.index)
 	if phrase == nil {
 		return false

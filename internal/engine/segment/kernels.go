@@ -80,7 +80,7 @@ func (l *PositionList) countBeforePortable(buckets []uint32) {
 	}
 }
 
-// decodePositionsPortable fills values with the positions from index first on, which is the first of bucket.
+// decodePositionsPortable fills values with the positions from index first on, which is in bucket or the first after it.
 func (l *PositionList) decodePositionsPortable(values []uint32, bucket, first uint) {
 	width := uint(l.lowWidth) & 63
 	lows := packedArray{l.data, uint(l.lowOffset) + first*width, width}

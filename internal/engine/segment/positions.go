@@ -120,31 +120,54 @@ func (l *PositionList) requireSamples(first, end uint) (isWhole bool) {
 // AppendRange appends the positions from start to end, which is exclusive and at most the segment's position count.
 func (l *PositionList) AppendRange(positions []uint32, start, end uint32) []uint32 {
 	l.requireRange(start, end)
-	bucket := start >> l.lowWidth
-	limits := [...]uint32{bucket, end>>l.lowWidth + 1}
+	limits := [...]uint32{start >> l.lowWidth, end>>l.lowWidth + 1}
 	l.countBefore(limits[:])
-	count, offset := int(limits[1]-limits[0]), len(positions)
+	return l.appendIndexes(positions, start, end, uint(limits[0]), uint(limits[1]))
+}
+
+// appendIndexes is AppendRange, given the number of positions before the bucket of start and that up to the bucket of end.
+func (l *PositionList) appendIndexes(positions []uint32, start, end uint32, first, last uint) []uint32 {
+	width, offset := uint(l.lowWidth)&31, len(positions)
+	bucket, lowMask := uint(start>>width), uint64(1)<<width-1
+	for first < last && loadBits(l.data, uint(l.bucketsOffset)+bucket+first)&1 != 0 && loadBits(l.data, uint(l.lowOffset)+first*width)&lowMask < uint64(start)&lowMask {
+		first++
+	}
+	count := int(last - first)
 	if count == 0 {
 		return positions
 	}
 	_ = l.data[count>>3] // A damaged count must fail before it is allocated.
-	positions = resize(positions, offset+count+kernelPadding)
-	values := positions[offset:][:count]
+	positions = resize(positions, offset+count+kernelPadding)[:offset+count]
 	if count > kernelPadding {
-		lows := l.data[(uint(l.lowOffset)+uint(limits[0])*uint(l.lowWidth))/8:]
-		prefetchBytes(lows[:min(count*int(l.lowWidth)/8, maxPrefetchedSize)])
+		prefetchBytes(l.data[(uint(l.lowOffset)+first*width)/8:][:min(count*int(width)/8, maxPrefetchedSize)])
 	}
-	l.decodePositions(values, uint(bucket), uint(limits[0]))
-	for len(values) > 0 && values[len(values)-1] >= end {
-		values = values[:len(values)-1]
+	l.decodePositions(positions[offset:], bucket, first)
+	for len(positions) > offset && positions[len(positions)-1] >= end {
+		positions = positions[:len(positions)-1]
 	}
-	if len(values) == 0 || values[0] >= start {
-		return positions[:offset+len(values)]
+	return positions
+}
+
+// RangeReader holds the buffer for reading many ranges of a list.
+type RangeReader struct{ indexes []uint32 }
+
+// AppendRanges is AppendRange for each pair of limits, with overlapping cache misses. It stops once positions has maxCount
+// elements, and returns the number of ranges that it has read.
+func (r *RangeReader) AppendRanges(l *PositionList, positions, limits []uint32, maxCount int) (_ []uint32, rangeCount int) {
+	r.indexes = resize(r.indexes, len(limits))
+	indexes, width := r.indexes, l.lowWidth&31
+	for i := 0; i < len(limits) && !l.requireRange(limits[i], limits[i+1]); i += 2 {
 	}
-	for len(values) > 0 && values[0] < start {
-		values = values[1:]
+	l.PrefetchBuckets(limits)
+	for i, limit := range limits {
+		indexes[i] = limit>>width + uint32(i%2)
 	}
-	return append(positions[:offset], values...)
+	l.countBefore(indexes)
+	for ; 2*rangeCount < len(limits) && len(positions) < maxCount; rangeCount++ {
+		i := 2 * rangeCount
+		positions = l.appendIndexes(positions, limits[i], limits[i+1], uint(indexes[i]), uint(indexes[i+1]))
+	}
+	return positions, rangeCount
 }
 
 // HasPositionIn reports whether AppendRange would append anything.
@@ -172,4 +195,3 @@ func (l *PositionList) IsScanCheaper(start, end uint32, seekCount int) bool {
 	bucketCount := int((end - start) >> l.lowWidth)
 	return bucketCount+bucketCount/2 <= seekCount*getPositionsPerSeek()
 }
-
