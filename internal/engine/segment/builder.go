@@ -137,12 +137,22 @@ func (b *Builder) addFields(document *Document) {
 
 // Finish returns the batch as a heap-backed segment, with documents numbered in the order of Add,
 // and starts an empty batch.
-func (b *Builder) Finish() *Segment {
+func (b *Builder) Finish() *Segment { return b.finishBatch(b.writeTerms) }
+
+// FinishInPlace is Finish for a segment that is valid only until the next call of b. That saves a worker a quarter of its memory.
+func (b *Builder) FinishInPlace() *Segment {
+	return b.finishBatch(func() {
+		b.writeTerms()
+		b.writer.output = viewBytes(b.inverter.positions)
+	})
+}
+
+func (b *Builder) finishBatch(writeTerms func()) *Segment {
 	if termCount := b.analyzer.GetTermCount(); termCount >= maxTermCount {
 		panic(fmt.Sprintf("segment: batch is too large: termCount=%d", termCount))
 	}
 	hasLargeRuns := b.runs.byteCount > maxRetainedSegmentBytes
-	s, err := b.writer.finish(b.writeTerms)
+	s, err := b.writer.finish(writeTerms)
 	if err != nil {
 		panic(fmt.Sprintf("segment: batch is too large: %v", err))
 	}

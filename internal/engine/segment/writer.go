@@ -11,6 +11,8 @@ type writer struct {
 	documents  documentWriter
 	postings   postingsWriter
 	dictionary dictionaryWriter
+	// output, if addTerms leaves it large enough, holds the next segment in place of a new allocation.
+	output []byte
 }
 
 // addTerm appends a term with its increasing positions.
@@ -23,9 +25,10 @@ func (w *writer) reset() {
 	w.documents.reset()
 	w.postings.reset()
 	w.dictionary.reset()
+	w.output = nil
 }
 
-// finish calls addTerms, returns the accumulated segment in an allocation of its own, and resets w.
+// finish calls addTerms, returns the accumulated segment and resets w.
 func (w *writer) finish(addTerms func()) (*Segment, error) {
 	defer w.reset()
 	table, totals := &w.documents.table, w.documents.totals
@@ -55,13 +58,29 @@ func (w *writer) finish(addTerms func()) (*Segment, error) {
 	binary.LittleEndian.PutUint64(header[headerChunkTokenCount:], totals.ChunkTokens)
 
 	var padding [wordSize]byte
-	data := bytes.Join([][]byte{
+	data := joinParts(w.output, [][]byte{
 		header[:], table.identities, table.starts, table.lengths, table.recordOffsets, table.granules, w.documents.records.getBytes(),
 		w.postings.getBytes(), w.dictionary.entries, w.dictionary.prefixes, w.dictionary.blockOffsets, w.dictionary.combinedImpacts,
 		padding[:],
-	}, nil)
+	})
 	if len(data) > maxSegmentSize {
 		return nil, fmt.Errorf("segment size=%d exceeds maxSegmentSize=%d", len(data), maxSegmentSize)
 	}
 	return parseSegment(data, nil, 0)
+}
+
+// joinParts returns the concatenation of parts, in buffer if it fits.
+func joinParts(buffer []byte, parts [][]byte) []byte {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	if size > len(buffer) {
+		return bytes.Join(parts, nil)
+	}
+	buffer = buffer[:0:size]
+	for _, part := range parts {
+		buffer = append(buffer, part...)
+	}
+	return buffer
 }

@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -74,7 +75,7 @@ func (o *orgIndex) findDocuments(loaded *segment.Segment, yielder *pressure.Yiel
 	documents := make([]currentDocument, loaded.GetDocumentCount())
 	loaded.PrefetchIdentities()
 	err := loaded.ReadTable(func() {
-		for i := range documents {
+		for _, i := range orderLookups(loaded, yielder != nil) {
 			yielder.Yield()
 			ordinal, entry, found := o.org.FindDocument(loaded.GetKeyHash(i), keyspace.Timestamp(loaded.GetTextTimestamp(i)))
 			if found && !o.isOmitted(ordinal) {
@@ -92,6 +93,19 @@ func (o *orgIndex) findDocuments(loaded *segment.Segment, yielder *pressure.Yiel
 		loaded.PrefetchTable()
 	}
 	return documents
+}
+
+// orderLookups returns the numbers of the documents of loaded. A catalog that has followed the log has most ordinals in the order of
+// their timestamps, and finds the next one without its index. One that a restart has just loaded gains nothing from that order.
+func orderLookups(loaded *segment.Segment, followsTimestamps bool) []int {
+	numbers := make([]int, loaded.GetDocumentCount())
+	for i := range numbers {
+		numbers[i] = i
+	}
+	if followsTimestamps {
+		slices.SortFunc(numbers, func(a, b int) int { return cmp.Compare(loaded.GetTextTimestamp(a), loaded.GetTextTimestamp(b)) })
+	}
+	return numbers
 }
 
 // attachSegment adds those documents of a segment that are current and not yet indexed. It does

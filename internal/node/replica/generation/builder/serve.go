@@ -133,7 +133,7 @@ func (s *server) finishSegment() error {
 	if s.org == "" {
 		return nil
 	}
-	entry := segment.Entry{Org: s.org, Segment: s.builder.Finish()}
+	entry := segment.Entry{Org: s.org, Segment: s.builder.FinishInPlace()}
 	s.org = ""
 	return s.output.WriteEntry(entry)
 }
