@@ -95,6 +95,8 @@ func New(urls []string, token string, options ...Option) *Client {
 			TLSHandshakeTimeout:   10 * time.Second,
 			ExpectContinueTimeout: 10 * time.Second,
 			DisableCompression:    true,
+			// A usual put then leaves in one write. With the default of 4 KiB it takes two, and an acknowledgement.
+			WriteBufferSize: 16 << 10,
 		}}
 	}
 	c.settings.httpClient = restrictRedirects(c.settings.httpClient)
