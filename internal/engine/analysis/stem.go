@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"strings"
 	"unicode/utf8"
 
 	"github.com/blevesearch/snowballstem"
@@ -31,7 +32,7 @@ var stemmers = map[string]stemmer{
 	"arabic":     arabic.Stem,
 	"danish":     danish.Stem,
 	"dutch":      dutch.Stem,
-	"english":    english.Stem,
+	"english":    stemEnglish,
 	"finnish":    finnish.Stem,
 	"french":     french.Stem,
 	"german":     german.Stem,
@@ -47,6 +48,16 @@ var stemmers = map[string]stemmer{
 	"swedish":    swedish.Stem,
 	"tamil":      tamil.Stem,
 	"turkish":    turkish.Stem,
+}
+
+// stemEnglish is english.Stem, which takes several times as long as stemEnglishWord.
+func stemEnglish(environment *snowballstem.Env) bool {
+	word := environment.Current()
+	if strings.ContainsFunc(word, func(letter rune) bool { return letter < 'a' || letter > 'z' }) {
+		return english.Stem(environment)
+	}
+	environment.SetCurrent(string(stemEnglishWord([]byte(word))))
+	return true
 }
 
 // isStemmable reports whether a term with the given combined classes may be a word of a Snowball language.

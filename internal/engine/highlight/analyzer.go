@@ -30,11 +30,14 @@ type textAnalyzer struct {
 	pool                      *sync.Pool
 	analyzer                  *analysis.Analyzer
 	field                     analysis.Field
-	tokens                    []textToken
-	matches                   []textMatch
-	finder                    occurrence.Finder
-	positions                 []uint32
-	prefixIndexes             []int
+	// highlighter is the present user, whose terms selector selects.
+	highlighter   *Highlighter
+	selector      analysis.TermSelector
+	tokens        []textToken
+	matches       []textMatch
+	finder        occurrence.Finder
+	positions     []uint32
+	prefixIndexes []int
 	// folded and selected have the length of the text that is being analyzed.
 	folded, selected []byte
 }
@@ -49,7 +52,11 @@ func (h *Highlighter) getAnalyzerPool() *sync.Pool {
 	if !exists {
 		pool := new(sync.Pool)
 		scheme := &analysis.Scheme{Analyzer: h.Scheme.Analyzer, Chunker: h.Scheme.Chunker}
-		pool.New = func() any { return &textAnalyzer{pool: pool, analyzer: analysis.NewAnalyzer(scheme)} }
+		pool.New = func() any {
+			a := &textAnalyzer{pool: pool, analyzer: analysis.NewAnalyzer(scheme)}
+			a.selector = analysis.TermSelector{IsSelected: a.isSelected, CheckSection: a.checkSection, ReservePipeline: a.reservePipeline}
+			return a
+		}
 		found, _ = analyzerPools.LoadOrStore(key, pool)
 	}
 	return found.(*sync.Pool)
@@ -61,11 +68,12 @@ func (h *Highlighter) acquireAnalyzer(budget Budget) *textAnalyzer {
 	})
 	a := h.analyzerPool.Get().(*textAnalyzer)
 	a.Meter, a.reserveMemory = workmeter.Meter{Checkpoint: budget.Checkpoint, Context: context.Background()}, budget.ReserveMemory
+	a.highlighter = h
 	return a
 }
 
 func (a *textAnalyzer) release() {
-	a.Checkpoint, a.reserveMemory, a.tokenBytes, a.pipelineBytes = nil, nil, 0, 0
+	a.highlighter, a.Checkpoint, a.reserveMemory, a.tokenBytes, a.pipelineBytes = nil, nil, nil, 0, 0
 	if a.analyzer.GetTermCount() <= maxCachedTerms && max(cap(a.field.Terms), cap(a.field.Variants), cap(a.folded)) <= maxPooledTokenCount {
 		a.pool.Put(a)
 	}

@@ -114,11 +114,7 @@ func (a *textAnalyzer) findMatches(h *Highlighter, field []byte, part byteRange,
 // collectTokens sets a.tokens to the query's terms and the completions in text, with their markers, grouped by term.
 func (a *textAnalyzer) collectTokens(h *Highlighter, text []byte, contentType document.ContentType) {
 	f := &a.field
-	isSelected := func(term []byte) bool {
-		return queryplan.FindTerm(h.Plan, term) != queryplan.NoTerm || a.isMarkerOfQuery(h, term) || h.ScoredPrefixCount > 0 && len(a.findPrefixes(h, term)) > 0
-	}
-	selector := analysis.TermSelector{IsSelected: isSelected, CheckSection: a.checkSection, ReservePipeline: a.reservePipeline}
-	if err := a.analyzer.AnalyzeSelected(text, contentType, f, selector); err != nil {
+	if err := a.analyzer.AnalyzeSelected(text, contentType, f, a.selector); err != nil {
 		a.CheckpointError = err
 	}
 	a.tokens = a.tokens[:0]
@@ -129,8 +125,7 @@ func (a *textAnalyzer) collectTokens(h *Highlighter, text []byte, contentType do
 		term := a.analyzer.GetTerm(id)
 		index := queryplan.FindTerm(h.Plan, term)
 		exists := index != queryplan.NoTerm
-		term = bytes.TrimPrefix(term, []byte{byte(analysis.InitialMarker)})
-		if exists || h.ScoredPrefixCount > 0 && len(a.findPrefixes(h, term)) > 0 {
+		if exists || h.ScoredPrefixCount > 0 && len(a.findPrefixes(h, bytes.TrimPrefix(term, []byte{byte(analysis.InitialMarker)}))) > 0 {
 			a.tokens = append(a.tokens, textToken{start: start, end: end, position: position, id: id, term: int32(index), isMatch: exists && h.Terms[index].IsStandalone})
 		}
 	}
@@ -141,6 +136,12 @@ func (a *textAnalyzer) collectTokens(h *Highlighter, text []byte, contentType do
 		addToken(variant.Term, f.Positions[variant.TokenIndex], variant.Start, variant.End)
 	}
 	slices.SortFunc(a.tokens, func(left, right textToken) int { return cmp.Compare(left.term, right.term) })
+}
+
+// isSelected is analysis.TermSelector.IsSelected.
+func (a *textAnalyzer) isSelected(term []byte) bool {
+	h := a.highlighter
+	return queryplan.FindTerm(h.Plan, term) != queryplan.NoTerm || a.isMarkerOfQuery(h, term) || h.ScoredPrefixCount > 0 && len(a.findPrefixes(h, term)) > 0
 }
 
 // isMarkerOfQuery reports whether term is a marker that orders the parts of a sequence, one whose term may be cut, or one of a term of h or a completion.

@@ -10,7 +10,7 @@ import (
 )
 
 // buildPassages returns the best chunks of an encoded text.
-func (w *worker) buildPassages(highlighter *highlight.Highlighter, encoded []byte) ([]*pb.Passage, error) {
+func (w *worker) buildPassages(highlighter *highlight.Highlighter, budget *textBudget, encoded []byte) ([]*pb.Passage, error) {
 	weights, err := search.WeighChunks(w.query.Plan, search.DecodeStatistics(cmp.Or(w.request.Statistics, w.statistics)))
 	if err != nil {
 		return nil, err
@@ -21,9 +21,9 @@ func (w *worker) buildPassages(highlighter *highlight.Highlighter, encoded []byt
 	} else if cap(*buffer) <= maxPooledExcerptBytes {
 		defer excerptPool.Put(buffer)
 	}
-	contentType, budget := document.GetContentType(encoded), &textBudget{worker: w}
+	contentType := document.GetContentType(encoded)
 	if err := budget.reserveSource(*buffer, w.query.HasMarkup(contentType)); err != nil {
 		return nil, err
 	}
-	return highlighter.NewPassageBuilder(weights).BuildPassages(*buffer, contentType, int(w.request.PassageCount), budget.getLimits(), w.chargePage)
+	return highlighter.NewPassageBuilder(weights).BuildPassages(*buffer, contentType, int(w.request.PassageCount), budget.limits, w.chargePage)
 }
