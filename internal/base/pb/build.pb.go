@@ -469,8 +469,13 @@ type CopySegmentsRequest struct {
 	ReadsSignals bool `protobuf:"varint,12,opt,name=reads_signals,json=readsSignals,proto3" json:"reads_signals,omitempty"`
 	// The receiver can ask another replica for the unit.
 	AcceptsRedirect bool `protobuf:"varint,13,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The response is a SegmentList of listed_orgs, or of all organizations if none is named. Releases before cluster version 3 send nothing.
+	ListsSegments bool     `protobuf:"varint,60,opt,name=lists_segments,json=listsSegments,proto3" json:"lists_segments,omitempty"`
+	ListedOrgs    []string `protobuf:"bytes,62,rep,name=listed_orgs,json=listedOrgs,proto3" json:"listed_orgs,omitempty"`
+	// If set, one file with those of these segments that the replica has.
+	Segments      []*SegmentSummary `protobuf:"bytes,61,rep,name=segments,proto3" json:"segments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopySegmentsRequest) Reset() {
@@ -580,6 +585,158 @@ func (x *CopySegmentsRequest) GetAcceptsRedirect() bool {
 	return false
 }
 
+func (x *CopySegmentsRequest) GetListsSegments() bool {
+	if x != nil {
+		return x.ListsSegments
+	}
+	return false
+}
+
+func (x *CopySegmentsRequest) GetListedOrgs() []string {
+	if x != nil {
+		return x.ListedOrgs
+	}
+	return nil
+}
+
+func (x *CopySegmentsRequest) GetSegments() []*SegmentSummary {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+// A segment of a published index. Replicas take two with equal first three fields for the same.
+type SegmentSummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Org           string                 `protobuf:"bytes,1,opt,name=org,proto3" json:"org,omitempty"`
+	DocumentCount uint32                 `protobuf:"varint,2,opt,name=document_count,json=documentCount,proto3" json:"document_count,omitempty"`
+	ByteCount     uint64                 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// The least and the greatest timestamp of its texts.
+	FirstTimestamp uint64 `protobuf:"fixed64,4,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"`
+	LastTimestamp  uint64 `protobuf:"fixed64,5,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SegmentSummary) Reset() {
+	*x = SegmentSummary{}
+	mi := &file_build_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentSummary) ProtoMessage() {}
+
+func (x *SegmentSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_build_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentSummary.ProtoReflect.Descriptor instead.
+func (*SegmentSummary) Descriptor() ([]byte, []int) {
+	return file_build_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SegmentSummary) GetOrg() string {
+	if x != nil {
+		return x.Org
+	}
+	return ""
+}
+
+func (x *SegmentSummary) GetDocumentCount() uint32 {
+	if x != nil {
+		return x.DocumentCount
+	}
+	return 0
+}
+
+func (x *SegmentSummary) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *SegmentSummary) GetFirstTimestamp() uint64 {
+	if x != nil {
+		return x.FirstTimestamp
+	}
+	return 0
+}
+
+func (x *SegmentSummary) GetLastTimestamp() uint64 {
+	if x != nil {
+		return x.LastTimestamp
+	}
+	return 0
+}
+
+type SegmentList struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Segments []*SegmentSummary      `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
+	// The node's present budget for copies.
+	BytesPerSecond float64 `protobuf:"fixed64,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SegmentList) Reset() {
+	*x = SegmentList{}
+	mi := &file_build_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentList) ProtoMessage() {}
+
+func (x *SegmentList) ProtoReflect() protoreflect.Message {
+	mi := &file_build_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentList.ProtoReflect.Descriptor instead.
+func (*SegmentList) Descriptor() ([]byte, []int) {
+	return file_build_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SegmentList) GetSegments() []*SegmentSummary {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *SegmentList) GetBytesPerSecond() float64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
 // The texts of an organization whose timestamps are in an inclusive interval.
 type RoundInterval struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -592,7 +749,7 @@ type RoundInterval struct {
 
 func (x *RoundInterval) Reset() {
 	*x = RoundInterval{}
-	mi := &file_build_proto_msgTypes[8]
+	mi := &file_build_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +761,7 @@ func (x *RoundInterval) String() string {
 func (*RoundInterval) ProtoMessage() {}
 
 func (x *RoundInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[8]
+	mi := &file_build_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +774,7 @@ func (x *RoundInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundInterval.ProtoReflect.Descriptor instead.
 func (*RoundInterval) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{8}
+	return file_build_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RoundInterval) GetOrg() string {
@@ -674,7 +831,7 @@ type BuilderCommand struct {
 
 func (x *BuilderCommand) Reset() {
 	*x = BuilderCommand{}
-	mi := &file_build_proto_msgTypes[9]
+	mi := &file_build_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +843,7 @@ func (x *BuilderCommand) String() string {
 func (*BuilderCommand) ProtoMessage() {}
 
 func (x *BuilderCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[9]
+	mi := &file_build_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +856,7 @@ func (x *BuilderCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderCommand.ProtoReflect.Descriptor instead.
 func (*BuilderCommand) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{9}
+	return file_build_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BuilderCommand) GetScheme() []byte {
@@ -815,7 +972,7 @@ type TextList struct {
 
 func (x *TextList) Reset() {
 	*x = TextList{}
-	mi := &file_build_proto_msgTypes[10]
+	mi := &file_build_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +984,7 @@ func (x *TextList) String() string {
 func (*TextList) ProtoMessage() {}
 
 func (x *TextList) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[10]
+	mi := &file_build_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +997,7 @@ func (x *TextList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextList.ProtoReflect.Descriptor instead.
 func (*TextList) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{10}
+	return file_build_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TextList) GetDirectory() string {
@@ -875,7 +1032,7 @@ type OrgTexts struct {
 
 func (x *OrgTexts) Reset() {
 	*x = OrgTexts{}
-	mi := &file_build_proto_msgTypes[11]
+	mi := &file_build_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1044,7 @@ func (x *OrgTexts) String() string {
 func (*OrgTexts) ProtoMessage() {}
 
 func (x *OrgTexts) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[11]
+	mi := &file_build_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1057,7 @@ func (x *OrgTexts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrgTexts.ProtoReflect.Descriptor instead.
 func (*OrgTexts) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{11}
+	return file_build_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OrgTexts) GetOrg() string {
@@ -930,7 +1087,7 @@ type MergeInputOptions struct {
 
 func (x *MergeInputOptions) Reset() {
 	*x = MergeInputOptions{}
-	mi := &file_build_proto_msgTypes[12]
+	mi := &file_build_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1099,7 @@ func (x *MergeInputOptions) String() string {
 func (*MergeInputOptions) ProtoMessage() {}
 
 func (x *MergeInputOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[12]
+	mi := &file_build_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1112,7 @@ func (x *MergeInputOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeInputOptions.ProtoReflect.Descriptor instead.
 func (*MergeInputOptions) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{12}
+	return file_build_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MergeInputOptions) GetDeleted() []uint32 {
@@ -988,7 +1145,7 @@ type DocumentNumbers struct {
 
 func (x *DocumentNumbers) Reset() {
 	*x = DocumentNumbers{}
-	mi := &file_build_proto_msgTypes[13]
+	mi := &file_build_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1157,7 @@ func (x *DocumentNumbers) String() string {
 func (*DocumentNumbers) ProtoMessage() {}
 
 func (x *DocumentNumbers) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[13]
+	mi := &file_build_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1170,7 @@ func (x *DocumentNumbers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentNumbers.ProtoReflect.Descriptor instead.
 func (*DocumentNumbers) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{13}
+	return file_build_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DocumentNumbers) GetNumbers() []uint32 {
@@ -1035,7 +1192,7 @@ type BuilderReply struct {
 
 func (x *BuilderReply) Reset() {
 	*x = BuilderReply{}
-	mi := &file_build_proto_msgTypes[14]
+	mi := &file_build_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1204,7 @@ func (x *BuilderReply) String() string {
 func (*BuilderReply) ProtoMessage() {}
 
 func (x *BuilderReply) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[14]
+	mi := &file_build_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1217,7 @@ func (x *BuilderReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderReply.ProtoReflect.Descriptor instead.
 func (*BuilderReply) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{14}
+	return file_build_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BuilderReply) GetError() string {
@@ -1118,7 +1275,7 @@ const file_build_proto_rawDesc = "" +
 	"\fworker_count\x18\x06 \x01(\rR\vworkerCount\"8\n" +
 	"\x15ReserveWorkerResponse\x12\x1f\n" +
 	"\vis_reserved\x18\x01 \x01(\bR\n" +
-	"isReserved\"\xbd\x03\n" +
+	"isReserved\"\xbf\x04\n" +
 	"\x13CopySegmentsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -1131,7 +1288,21 @@ const file_build_proto_rawDesc = "" +
 	" \x01(\v2\x1b.genswitch.v1.RoundIntervalR\x05round\x12\x17\n" +
 	"\anode_id\x18\v \x01(\x06R\x06nodeId\x12#\n" +
 	"\rreads_signals\x18\f \x01(\bR\freadsSignals\x12)\n" +
-	"\x10accepts_redirect\x18\r \x01(\bR\x0facceptsRedirect\"q\n" +
+	"\x10accepts_redirect\x18\r \x01(\bR\x0facceptsRedirect\x12%\n" +
+	"\x0elists_segments\x18< \x01(\bR\rlistsSegments\x12\x1f\n" +
+	"\vlisted_orgs\x18> \x03(\tR\n" +
+	"listedOrgs\x128\n" +
+	"\bsegments\x18= \x03(\v2\x1c.genswitch.v1.SegmentSummaryR\bsegments\"\xb8\x01\n" +
+	"\x0eSegmentSummary\x12\x10\n" +
+	"\x03org\x18\x01 \x01(\tR\x03org\x12%\n" +
+	"\x0edocument_count\x18\x02 \x01(\rR\rdocumentCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\x12'\n" +
+	"\x0ffirst_timestamp\x18\x04 \x01(\x06R\x0efirstTimestamp\x12%\n" +
+	"\x0elast_timestamp\x18\x05 \x01(\x06R\rlastTimestamp\"q\n" +
+	"\vSegmentList\x128\n" +
+	"\bsegments\x18\x01 \x03(\v2\x1c.genswitch.v1.SegmentSummaryR\bsegments\x12(\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x01R\x0ebytesPerSecond\"q\n" +
 	"\rRoundInterval\x12\x10\n" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +
@@ -1189,7 +1360,7 @@ func file_build_proto_rawDescGZIP() []byte {
 	return file_build_proto_rawDescData
 }
 
-var file_build_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_build_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_build_proto_goTypes = []any{
 	(*UnitID)(nil),                // 0: genswitch.v1.UnitID
 	(*ListUnitsRequest)(nil),      // 1: genswitch.v1.ListUnitsRequest
@@ -1199,39 +1370,43 @@ var file_build_proto_goTypes = []any{
 	(*ReserveWorkerRequest)(nil),  // 5: genswitch.v1.ReserveWorkerRequest
 	(*ReserveWorkerResponse)(nil), // 6: genswitch.v1.ReserveWorkerResponse
 	(*CopySegmentsRequest)(nil),   // 7: genswitch.v1.CopySegmentsRequest
-	(*RoundInterval)(nil),         // 8: genswitch.v1.RoundInterval
-	(*BuilderCommand)(nil),        // 9: genswitch.v1.BuilderCommand
-	(*TextList)(nil),              // 10: genswitch.v1.TextList
-	(*OrgTexts)(nil),              // 11: genswitch.v1.OrgTexts
-	(*MergeInputOptions)(nil),     // 12: genswitch.v1.MergeInputOptions
-	(*DocumentNumbers)(nil),       // 13: genswitch.v1.DocumentNumbers
-	(*BuilderReply)(nil),          // 14: genswitch.v1.BuilderReply
-	(*EstimateBuildRequest)(nil),  // 15: genswitch.v1.EstimateBuildRequest
-	(*NodeEstimate)(nil),          // 16: genswitch.v1.NodeEstimate
+	(*SegmentSummary)(nil),        // 8: genswitch.v1.SegmentSummary
+	(*SegmentList)(nil),           // 9: genswitch.v1.SegmentList
+	(*RoundInterval)(nil),         // 10: genswitch.v1.RoundInterval
+	(*BuilderCommand)(nil),        // 11: genswitch.v1.BuilderCommand
+	(*TextList)(nil),              // 12: genswitch.v1.TextList
+	(*OrgTexts)(nil),              // 13: genswitch.v1.OrgTexts
+	(*MergeInputOptions)(nil),     // 14: genswitch.v1.MergeInputOptions
+	(*DocumentNumbers)(nil),       // 15: genswitch.v1.DocumentNumbers
+	(*BuilderReply)(nil),          // 16: genswitch.v1.BuilderReply
+	(*EstimateBuildRequest)(nil),  // 17: genswitch.v1.EstimateBuildRequest
+	(*NodeEstimate)(nil),          // 18: genswitch.v1.NodeEstimate
 }
 var file_build_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.ListUnitsResponse.units:type_name -> genswitch.v1.UnitID
 	0,  // 1: genswitch.v1.ClaimUnitRequest.unit:type_name -> genswitch.v1.UnitID
 	7,  // 2: genswitch.v1.ReserveWorkerRequest.texts:type_name -> genswitch.v1.CopySegmentsRequest
 	0,  // 3: genswitch.v1.CopySegmentsRequest.unit:type_name -> genswitch.v1.UnitID
-	8,  // 4: genswitch.v1.CopySegmentsRequest.round:type_name -> genswitch.v1.RoundInterval
-	10, // 5: genswitch.v1.BuilderCommand.texts:type_name -> genswitch.v1.TextList
-	11, // 6: genswitch.v1.BuilderCommand.orgs:type_name -> genswitch.v1.OrgTexts
-	12, // 7: genswitch.v1.BuilderCommand.merge_options:type_name -> genswitch.v1.MergeInputOptions
-	13, // 8: genswitch.v1.BuilderReply.merged:type_name -> genswitch.v1.DocumentNumbers
-	3,  // 9: genswitch.v1.Segments.ClaimUnit:input_type -> genswitch.v1.ClaimUnitRequest
-	1,  // 10: genswitch.v1.Segments.ListUnits:input_type -> genswitch.v1.ListUnitsRequest
-	5,  // 11: genswitch.v1.Segments.ReserveWorker:input_type -> genswitch.v1.ReserveWorkerRequest
-	15, // 12: genswitch.v1.Segments.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
-	4,  // 13: genswitch.v1.Segments.ClaimUnit:output_type -> genswitch.v1.ClaimUnitResponse
-	2,  // 14: genswitch.v1.Segments.ListUnits:output_type -> genswitch.v1.ListUnitsResponse
-	6,  // 15: genswitch.v1.Segments.ReserveWorker:output_type -> genswitch.v1.ReserveWorkerResponse
-	16, // 16: genswitch.v1.Segments.EstimateBuild:output_type -> genswitch.v1.NodeEstimate
-	13, // [13:17] is the sub-list for method output_type
-	9,  // [9:13] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 4: genswitch.v1.CopySegmentsRequest.round:type_name -> genswitch.v1.RoundInterval
+	8,  // 5: genswitch.v1.CopySegmentsRequest.segments:type_name -> genswitch.v1.SegmentSummary
+	8,  // 6: genswitch.v1.SegmentList.segments:type_name -> genswitch.v1.SegmentSummary
+	12, // 7: genswitch.v1.BuilderCommand.texts:type_name -> genswitch.v1.TextList
+	13, // 8: genswitch.v1.BuilderCommand.orgs:type_name -> genswitch.v1.OrgTexts
+	14, // 9: genswitch.v1.BuilderCommand.merge_options:type_name -> genswitch.v1.MergeInputOptions
+	15, // 10: genswitch.v1.BuilderReply.merged:type_name -> genswitch.v1.DocumentNumbers
+	3,  // 11: genswitch.v1.Segments.ClaimUnit:input_type -> genswitch.v1.ClaimUnitRequest
+	1,  // 12: genswitch.v1.Segments.ListUnits:input_type -> genswitch.v1.ListUnitsRequest
+	5,  // 13: genswitch.v1.Segments.ReserveWorker:input_type -> genswitch.v1.ReserveWorkerRequest
+	17, // 14: genswitch.v1.Segments.EstimateBuild:input_type -> genswitch.v1.EstimateBuildRequest
+	4,  // 15: genswitch.v1.Segments.ClaimUnit:output_type -> genswitch.v1.ClaimUnitResponse
+	2,  // 16: genswitch.v1.Segments.ListUnits:output_type -> genswitch.v1.ListUnitsResponse
+	6,  // 17: genswitch.v1.Segments.ReserveWorker:output_type -> genswitch.v1.ReserveWorkerResponse
+	18, // 18: genswitch.v1.Segments.EstimateBuild:output_type -> genswitch.v1.NodeEstimate
+	15, // [15:19] is the sub-list for method output_type
+	11, // [11:15] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_build_proto_init() }
@@ -1246,7 +1421,7 @@ func file_build_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_build_proto_rawDesc), len(file_build_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,8 +32,8 @@ const (
 // Raft has the calls between the change logs of two nodes. Messages use a link of package transport
 // instead: a RaftEnvelope, and then any number of RaftMessage, of which any may be lost.
 type RaftClient interface {
-	// InstallSnapshot streams one snapshot file to a member that is behind the leader's log.
-	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftSnapshotChunk, RaftEmpty], error)
+	// InstallSnapshot streams one snapshot to a member that is behind the leader's log. Only a manifest has more than one response.
+	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RaftSnapshotChunk, RaftSnapshotProgress], error)
 	// CreateReplica creates an empty replica, which the leader then adds as a learner.
 	CreateReplica(ctx context.Context, in *RaftCreateReplicaRequest, opts ...grpc.CallOption) (*RaftCreateReplicaResponse, error)
 	// Probe exchanges incarnations. A fenced node may call it too.
@@ -50,18 +50,18 @@ func NewRaftClient(cc grpc.ClientConnInterface) RaftClient {
 	return &raftClient{cc}
 }
 
-func (c *raftClient) InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftSnapshotChunk, RaftEmpty], error) {
+func (c *raftClient) InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RaftSnapshotChunk, RaftSnapshotProgress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Raft_ServiceDesc.Streams[0], Raft_InstallSnapshot_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[RaftSnapshotChunk, RaftEmpty]{ClientStream: stream}
+	x := &grpc.GenericClientStream[RaftSnapshotChunk, RaftSnapshotProgress]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Raft_InstallSnapshotClient = grpc.ClientStreamingClient[RaftSnapshotChunk, RaftEmpty]
+type Raft_InstallSnapshotClient = grpc.BidiStreamingClient[RaftSnapshotChunk, RaftSnapshotProgress]
 
 func (c *raftClient) CreateReplica(ctx context.Context, in *RaftCreateReplicaRequest, opts ...grpc.CallOption) (*RaftCreateReplicaResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -100,8 +100,8 @@ func (c *raftClient) DepositToken(ctx context.Context, in *RaftDepositTokenReque
 // Raft has the calls between the change logs of two nodes. Messages use a link of package transport
 // instead: a RaftEnvelope, and then any number of RaftMessage, of which any may be lost.
 type RaftServer interface {
-	// InstallSnapshot streams one snapshot file to a member that is behind the leader's log.
-	InstallSnapshot(grpc.ClientStreamingServer[RaftSnapshotChunk, RaftEmpty]) error
+	// InstallSnapshot streams one snapshot to a member that is behind the leader's log. Only a manifest has more than one response.
+	InstallSnapshot(grpc.BidiStreamingServer[RaftSnapshotChunk, RaftSnapshotProgress]) error
 	// CreateReplica creates an empty replica, which the leader then adds as a learner.
 	CreateReplica(context.Context, *RaftCreateReplicaRequest) (*RaftCreateReplicaResponse, error)
 	// Probe exchanges incarnations. A fenced node may call it too.
@@ -118,7 +118,7 @@ type RaftServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRaftServer struct{}
 
-func (UnimplementedRaftServer) InstallSnapshot(grpc.ClientStreamingServer[RaftSnapshotChunk, RaftEmpty]) error {
+func (UnimplementedRaftServer) InstallSnapshot(grpc.BidiStreamingServer[RaftSnapshotChunk, RaftSnapshotProgress]) error {
 	return status.Error(codes.Unimplemented, "method InstallSnapshot not implemented")
 }
 func (UnimplementedRaftServer) CreateReplica(context.Context, *RaftCreateReplicaRequest) (*RaftCreateReplicaResponse, error) {
@@ -152,11 +152,11 @@ func RegisterRaftServer(s grpc.ServiceRegistrar, srv RaftServer) {
 }
 
 func _Raft_InstallSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(RaftServer).InstallSnapshot(&grpc.GenericServerStream[RaftSnapshotChunk, RaftEmpty]{ServerStream: stream})
+	return srv.(RaftServer).InstallSnapshot(&grpc.GenericServerStream[RaftSnapshotChunk, RaftSnapshotProgress]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Raft_InstallSnapshotServer = grpc.ClientStreamingServer[RaftSnapshotChunk, RaftEmpty]
+type Raft_InstallSnapshotServer = grpc.BidiStreamingServer[RaftSnapshotChunk, RaftSnapshotProgress]
 
 func _Raft_CreateReplica_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RaftCreateReplicaRequest)
@@ -236,6 +236,7 @@ var Raft_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "InstallSnapshot",
 			Handler:       _Raft_InstallSnapshot_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 	},

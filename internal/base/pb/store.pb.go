@@ -862,6 +862,10 @@ type SnapshotHeader struct {
 	Partition     *StoredPartition       `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	Configuration *Configuration         `protobuf:"bytes,3,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	CutMarkers    *CutMarkerList         `protobuf:"bytes,35,opt,name=cut_markers,json=cutMarkers,proto3" json:"cut_markers,omitempty"`
+	// If nonzero, texts are stated by their locations, and a SnapshotTrailer follows the rows. The sender keeps the texts under this ID.
+	TransferId uint64 `protobuf:"fixed64,36,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	// In a staged snapshot, the recipient's state to which the rows are the difference. Without it, they replace all rows.
+	Base          *StoredPartition `protobuf:"bytes,37,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -920,6 +924,139 @@ func (x *SnapshotHeader) GetConfiguration() *Configuration {
 func (x *SnapshotHeader) GetCutMarkers() *CutMarkerList {
 	if x != nil {
 		return x.CutMarkers
+	}
+	return nil
+}
+
+func (x *SnapshotHeader) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *SnapshotHeader) GetBase() *StoredPartition {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+// The last frame of a snapshot with a transfer_id.
+type SnapshotTrailer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A sum of hashes over all rows of the sender, without the locations of texts.
+	RowDigest uint64 `protobuf:"fixed64,1,opt,name=row_digest,json=rowDigest,proto3" json:"row_digest,omitempty"`
+	// In a staged snapshot, the files with the texts that the recipient has fetched.
+	StagedFileNumbers []uint32 `protobuf:"varint,2,rep,packed,name=staged_file_numbers,json=stagedFileNumbers,proto3" json:"staged_file_numbers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SnapshotTrailer) Reset() {
+	*x = SnapshotTrailer{}
+	mi := &file_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotTrailer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotTrailer) ProtoMessage() {}
+
+func (x *SnapshotTrailer) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotTrailer.ProtoReflect.Descriptor instead.
+func (*SnapshotTrailer) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SnapshotTrailer) GetRowDigest() uint64 {
+	if x != nil {
+		return x.RowDigest
+	}
+	return 0
+}
+
+func (x *SnapshotTrailer) GetStagedFileNumbers() []uint32 {
+	if x != nil {
+		return x.StagedFileNumbers
+	}
+	return nil
+}
+
+// The request of a download. The response has a frame for each text that the node supplies: its index in keys (4 bytes), and its
+// record, which is empty if the text is damaged on every replica.
+type CopyTextsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The concatenated keys of the text table.
+	Keys []byte `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	// These two are set for the sender of the snapshot. locations has the file, the offset and the length of each text there.
+	TransferId    uint64   `protobuf:"fixed64,2,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	Locations     []uint32 `protobuf:"varint,3,rep,packed,name=locations,proto3" json:"locations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyTextsRequest) Reset() {
+	*x = CopyTextsRequest{}
+	mi := &file_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyTextsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyTextsRequest) ProtoMessage() {}
+
+func (x *CopyTextsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyTextsRequest.ProtoReflect.Descriptor instead.
+func (*CopyTextsRequest) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CopyTextsRequest) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *CopyTextsRequest) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *CopyTextsRequest) GetLocations() []uint32 {
+	if x != nil {
+		return x.Locations
 	}
 	return nil
 }
@@ -1013,13 +1150,25 @@ const file_store_proto_rawDesc = "" +
 	"\x16has_digested_registers\x18\x0f \x01(\bR\x14hasDigestedRegisters\x12(\n" +
 	"\x05holds\x18# \x03(\v2\x12.genswitch.v1.HoldR\x05holds\x129\n" +
 	"\brestores\x18) \x03(\v2\x1d.genswitch.v1.RestoreProgressR\brestores\x12%\n" +
-	"\x0eredacted_index\x18= \x01(\x04R\rredactedIndex\"\xf5\x01\n" +
+	"\x0eredacted_index\x18= \x01(\x04R\rredactedIndex\"\xc9\x02\n" +
 	"\x0eSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12;\n" +
 	"\tpartition\x18\x02 \x01(\v2\x1d.genswitch.v1.StoredPartitionR\tpartition\x12A\n" +
 	"\rconfiguration\x18\x03 \x01(\v2\x1b.genswitch.v1.ConfigurationR\rconfiguration\x12<\n" +
 	"\vcut_markers\x18# \x01(\v2\x1b.genswitch.v1.CutMarkerListR\n" +
-	"cutMarkersB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"cutMarkers\x12\x1f\n" +
+	"\vtransfer_id\x18$ \x01(\x06R\n" +
+	"transferId\x121\n" +
+	"\x04base\x18% \x01(\v2\x1d.genswitch.v1.StoredPartitionR\x04base\"`\n" +
+	"\x0fSnapshotTrailer\x12\x1d\n" +
+	"\n" +
+	"row_digest\x18\x01 \x01(\x06R\trowDigest\x12.\n" +
+	"\x13staged_file_numbers\x18\x02 \x03(\rR\x11stagedFileNumbers\"e\n" +
+	"\x10CopyTextsRequest\x12\x12\n" +
+	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x1f\n" +
+	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
+	"transferId\x12\x1c\n" +
+	"\tlocations\x18\x03 \x03(\rR\tlocationsB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_store_proto_rawDescOnce sync.Once
@@ -1033,7 +1182,7 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_store_proto_goTypes = []any{
 	(*StoredDocument)(nil),   // 0: genswitch.v1.StoredDocument
 	(*AttributeUpdate)(nil),  // 1: genswitch.v1.AttributeUpdate
@@ -1045,52 +1194,55 @@ var file_store_proto_goTypes = []any{
 	(*Erasure)(nil),          // 7: genswitch.v1.Erasure
 	(*StoredPartition)(nil),  // 8: genswitch.v1.StoredPartition
 	(*SnapshotHeader)(nil),   // 9: genswitch.v1.SnapshotHeader
-	(*ACL)(nil),              // 10: genswitch.v1.ACL
-	(*RepairState)(nil),      // 11: genswitch.v1.RepairState
-	(*VersionBounds)(nil),    // 12: genswitch.v1.VersionBounds
-	(*Repair)(nil),           // 13: genswitch.v1.Repair
-	(*Content)(nil),          // 14: genswitch.v1.Content
-	(*KeyRange)(nil),         // 15: genswitch.v1.KeyRange
-	(*Ancestor)(nil),         // 16: genswitch.v1.Ancestor
-	(*Split)(nil),            // 17: genswitch.v1.Split
-	(*Hold)(nil),             // 18: genswitch.v1.Hold
-	(*RestoreProgress)(nil),  // 19: genswitch.v1.RestoreProgress
-	(*Configuration)(nil),    // 20: genswitch.v1.Configuration
-	(*CutMarkerList)(nil),    // 21: genswitch.v1.CutMarkerList
+	(*SnapshotTrailer)(nil),  // 10: genswitch.v1.SnapshotTrailer
+	(*CopyTextsRequest)(nil), // 11: genswitch.v1.CopyTextsRequest
+	(*ACL)(nil),              // 12: genswitch.v1.ACL
+	(*RepairState)(nil),      // 13: genswitch.v1.RepairState
+	(*VersionBounds)(nil),    // 14: genswitch.v1.VersionBounds
+	(*Repair)(nil),           // 15: genswitch.v1.Repair
+	(*Content)(nil),          // 16: genswitch.v1.Content
+	(*KeyRange)(nil),         // 17: genswitch.v1.KeyRange
+	(*Ancestor)(nil),         // 18: genswitch.v1.Ancestor
+	(*Split)(nil),            // 19: genswitch.v1.Split
+	(*Hold)(nil),             // 20: genswitch.v1.Hold
+	(*RestoreProgress)(nil),  // 21: genswitch.v1.RestoreProgress
+	(*Configuration)(nil),    // 22: genswitch.v1.Configuration
+	(*CutMarkerList)(nil),    // 23: genswitch.v1.CutMarkerList
 }
 var file_store_proto_depIdxs = []int32{
-	10, // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
+	12, // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
 	3,  // 1: genswitch.v1.StoredDocument.content_history:type_name -> genswitch.v1.RegisterHistory
 	3,  // 2: genswitch.v1.StoredDocument.acl_history:type_name -> genswitch.v1.RegisterHistory
 	1,  // 3: genswitch.v1.StoredDocument.attribute_update:type_name -> genswitch.v1.AttributeUpdate
-	11, // 4: genswitch.v1.StoredDocument.content_repair:type_name -> genswitch.v1.RepairState
-	11, // 5: genswitch.v1.StoredDocument.acl_repair:type_name -> genswitch.v1.RepairState
-	12, // 6: genswitch.v1.StoredDocument.bounds:type_name -> genswitch.v1.VersionBounds
+	13, // 4: genswitch.v1.StoredDocument.content_repair:type_name -> genswitch.v1.RepairState
+	13, // 5: genswitch.v1.StoredDocument.acl_repair:type_name -> genswitch.v1.RepairState
+	14, // 6: genswitch.v1.StoredDocument.bounds:type_name -> genswitch.v1.VersionBounds
 	3,  // 7: genswitch.v1.AttributeUpdate.history:type_name -> genswitch.v1.RegisterHistory
 	3,  // 8: genswitch.v1.StoredMembership.history:type_name -> genswitch.v1.RegisterHistory
-	11, // 9: genswitch.v1.StoredMembership.repair:type_name -> genswitch.v1.RepairState
-	13, // 10: genswitch.v1.RegisterHistory.repair:type_name -> genswitch.v1.Repair
+	13, // 9: genswitch.v1.StoredMembership.repair:type_name -> genswitch.v1.RepairState
+	15, // 10: genswitch.v1.RegisterHistory.repair:type_name -> genswitch.v1.Repair
 	5,  // 11: genswitch.v1.RegisterHistory.direct_value:type_name -> genswitch.v1.RegisterValue
 	6,  // 12: genswitch.v1.RegisterHistory.pending_reset:type_name -> genswitch.v1.StoredReset
 	4,  // 13: genswitch.v1.RegisterHistory.loss_report:type_name -> genswitch.v1.LossReport
-	14, // 14: genswitch.v1.RegisterValue.content:type_name -> genswitch.v1.Content
-	10, // 15: genswitch.v1.RegisterValue.acl:type_name -> genswitch.v1.ACL
-	15, // 16: genswitch.v1.Erasure.range:type_name -> genswitch.v1.KeyRange
-	16, // 17: genswitch.v1.Erasure.writers:type_name -> genswitch.v1.Ancestor
-	15, // 18: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
-	16, // 19: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
-	17, // 20: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
+	16, // 14: genswitch.v1.RegisterValue.content:type_name -> genswitch.v1.Content
+	12, // 15: genswitch.v1.RegisterValue.acl:type_name -> genswitch.v1.ACL
+	17, // 16: genswitch.v1.Erasure.range:type_name -> genswitch.v1.KeyRange
+	18, // 17: genswitch.v1.Erasure.writers:type_name -> genswitch.v1.Ancestor
+	17, // 18: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
+	18, // 19: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
+	19, // 20: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
 	7,  // 21: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
-	18, // 22: genswitch.v1.StoredPartition.holds:type_name -> genswitch.v1.Hold
-	19, // 23: genswitch.v1.StoredPartition.restores:type_name -> genswitch.v1.RestoreProgress
+	20, // 22: genswitch.v1.StoredPartition.holds:type_name -> genswitch.v1.Hold
+	21, // 23: genswitch.v1.StoredPartition.restores:type_name -> genswitch.v1.RestoreProgress
 	8,  // 24: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
-	20, // 25: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
-	21, // 26: genswitch.v1.SnapshotHeader.cut_markers:type_name -> genswitch.v1.CutMarkerList
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	22, // 25: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
+	23, // 26: genswitch.v1.SnapshotHeader.cut_markers:type_name -> genswitch.v1.CutMarkerList
+	8,  // 27: genswitch.v1.SnapshotHeader.base:type_name -> genswitch.v1.StoredPartition
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1107,7 +1259,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,7 +29,7 @@ const (
 
 	// Copying a byte costs 1/copyCostDivisor as much as indexing it.
 	copyCostDivisor = 8
-	// A copy may always send minCopyBytesPerSecond, and minCopyBytesPerSpareCore more for each core after the first, which takes about 5% of that core.
+	// Copies may always send minCopyBytesPerSecond, and minCopyBytesPerSpareCore more for each core after the first, which takes about 5% of that core.
 	// The searches of a saturated node wait whatever the rate, and only the new replica relieves them (journal/readers.md).
 	minCopyBytesPerSecond, minCopyBytesPerSpareCore = 256 << 10, 16 << 20
 	// A copy of any size costs its receiver a flush, a compaction and several syncs.
@@ -44,6 +44,10 @@ const (
 type bulkBudget struct {
 	// turn admits one waiter at a time, in order of arrival, so a new rate applies to all of them.
 	turn *semaphore.Weighted
+	// copyTurn guards copyDueTime, at which the copied bytes so far would be sent at the least rate. On a saturated node, every wait
+	// overruns its timeout by milliseconds.
+	copyTurn    *semaphore.Weighted
+	copyDueTime time.Time
 
 	mutex sync.Mutex
 	pacer pacer
@@ -61,7 +65,7 @@ type bulkBudget struct {
 }
 
 func newBulkBudget(coreCount int) *bulkBudget {
-	return &bulkBudget{turn: semaphore.NewWeighted(1), pacer: newPacer(pacerConfig{
+	return &bulkBudget{turn: semaphore.NewWeighted(1), copyTurn: semaphore.NewWeighted(1), pacer: newPacer(pacerConfig{
 		initialLimit: initialBulkBytesPerCore * float64(coreCount), minLimit: minBulkBytesPerCore * float64(coreCount), maxLimit: math.Inf(1),
 		tolerance: 6 * time.Millisecond, maxBaseline: sampleInterval / 4,
 	})}
@@ -100,27 +104,37 @@ func (c *Controller) PaceBulkWork(ctx context.Context, byteCount int64, maxDelay
 	b.addDebt(byteCount)
 }
 
-// PaceReplicaCopy returns a writer that passes the data of a new replica to the connection output, as bulk work and within the network's budget.
+// PaceReplicaCopy returns a writer that passes the first data of a new replica to the connection output, as bulk work and within the network's budget.
 func (c *Controller) PaceReplicaCopy(ctx context.Context, output io.Writer) io.Writer {
-	coreCount := time.Duration(c.coreCount)
-	paceStart := sync.OnceFunc(func() { c.PaceBulkWork(ctx, copyOverheadBytes, maxCopyStartDelay/coreCount) })
-	minRate := minCopyBytesPerSecond + minCopyBytesPerSpareCore*(coreCount-1)
-	// dueTime is when the bytes so far would be sent at minRate. On a saturated node, every wait overruns its timeout by milliseconds.
-	var dueTime time.Time
+	paceStart := sync.OnceFunc(func() { c.PaceBulkWork(ctx, copyOverheadBytes, maxCopyStartDelay/time.Duration(c.coreCount)) })
 	return pacedWriter{output, func(byteCount int) error {
 		paceStart()
-		if earliest := time.Now().Add(-sampleInterval); dueTime.Before(earliest) {
-			dueTime = earliest
-		}
-		maxDelay := time.Second * time.Duration(byteCount) / minRate
-		if dueTime = dueTime.Add(maxDelay); time.Until(dueTime) > 0 {
-			c.PaceBulkWork(ctx, int64(byteCount/copyCostDivisor), maxDelay)
-			if now := time.Now(); now.Before(dueTime) {
-				dueTime = now
-			}
-		}
-		return c.copies.waitForBudget(ctx, byteCount)
+		return c.waitForCopyBudget(ctx, byteCount)
 	}}
+}
+
+// PaceReplicaPart is PaceReplicaCopy for a further response of the same copy.
+func (c *Controller) PaceReplicaPart(ctx context.Context, output io.Writer) io.Writer {
+	return pacedWriter{output, func(byteCount int) error { return c.waitForCopyBudget(ctx, byteCount) }}
+}
+
+func (c *Controller) waitForCopyBudget(ctx context.Context, byteCount int) error {
+	b, minRate := c.bulk, minCopyBytesPerSecond+minCopyBytesPerSpareCore*time.Duration(c.coreCount-1)
+	if err := b.copyTurn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	if earliest := time.Now().Add(-sampleInterval); b.copyDueTime.Before(earliest) {
+		b.copyDueTime = earliest
+	}
+	maxDelay := time.Second * time.Duration(byteCount) / minRate
+	if b.copyDueTime = b.copyDueTime.Add(maxDelay); time.Until(b.copyDueTime) > 0 {
+		c.PaceBulkWork(ctx, int64(byteCount/copyCostDivisor), maxDelay)
+		if now := time.Now(); now.Before(b.copyDueTime) {
+			b.copyDueTime = now
+		}
+	}
+	b.copyTurn.Release(1)
+	return c.copies.waitForBudget(ctx, byteCount)
 }
 
 // PauseAfterMerge follows a merge that has taken duration in the node's process, where it has the priority of searches.

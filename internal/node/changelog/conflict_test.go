@@ -111,7 +111,7 @@ func TestSnapshotOfOtherHistoryIsRefused(t *testing.T) {
 	header := &pb.RaftSnapshotHeader{
 		FromMemberId: report.MemberId, LeaderTerm: report.CommitTerm, LastTerm: report.CommitTerm, LastIndex: report.CommitIndex, Membership: report.Membership,
 	}
-	require.ErrorContains(t, group.snapshots.receiveSnapshot(header, func() ([]byte, error) { return nil, io.EOF }), "accepts no snapshot")
+	require.ErrorContains(t, group.snapshots.receiveSnapshot(header, fakeSnapshotStream(func() ([]byte, error) { return nil, io.EOF })), "accepts no snapshot")
 	require.True(t, group.GetStatus().HasConflict)
 }
 

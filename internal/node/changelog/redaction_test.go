@@ -150,10 +150,7 @@ func TestDiscardedLogRestoresItsAcceptedSnapshotAndKeepsNoSecret(t *testing.T) {
 	require.NoError(t, err)
 	discarded := DiscardedLog{FS: c.copyDisk(nodeA), Directory: host.config.Directory}
 	var encoded bytes.Buffer
-	require.NoError(t, encodeSnapshot(&encoded, struct {
-		io.WriterTo
-		io.Closer
-	}{WriterTo: bytes.NewReader(secretSuffix)}))
+	require.NoError(t, encodeSnapshot(&encoded, bytes.NewReader(secretSuffix).WriteTo))
 	for _, id := range []uint64{acceptedID, partialID} {
 		require.NoError(t, statefile.ReplaceFile(discarded.FS, host.snapshotFiles.getSnapshotPath(id), encoded.Bytes()))
 	}

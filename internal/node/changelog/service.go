@@ -98,14 +98,10 @@ func (s raftService) InstallSnapshot(stream pb.Raft_InstallSnapshotServer) error
 	if group == nil || group.memberID != memberID(header.ToMemberId) {
 		return apierror.New(apierror.ReplicaNotReady, "the node has no member %x of group %d", header.ToMemberId, header.GroupId)
 	}
-	err = group.snapshots.receiveSnapshot(header, func() ([]byte, error) {
-		chunk, err := stream.Recv()
-		return chunk.GetData(), err
-	})
-	if err != nil {
+	if err := s.host.runTask(stream.Context(), func() error { return group.snapshots.receiveSnapshot(header, stream) }); err != nil {
 		return err
 	}
-	return stream.SendAndClose(&pb.RaftEmpty{})
+	return stream.Send(&pb.RaftSnapshotProgress{})
 }
 
 func (s raftService) CreateReplica(_ context.Context, request *pb.RaftCreateReplicaRequest) (*pb.RaftCreateReplicaResponse, error) {

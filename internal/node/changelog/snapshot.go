@@ -38,9 +38,12 @@ type incomingSnapshot struct {
 	isAccepted bool
 	// cancelTransfer has no effect once the file is complete.
 	cancelTransfer context.CancelFunc
-	// The remaining fields belong to claimRestoreSpace.
+	// The next two fields belong to claimRestoreSpace.
 	measureFreedBytes func() (int64, error)
 	claimedBytes      atomic.Int64
+	// staged is nil unless the snapshot has arrived as a manifest. fetchedBytes is what the state machine has fetched for it.
+	staged       StagedSnapshot
+	fetchedBytes atomic.Int64
 }
 
 // snapshotProgress is what an outgoing transfer reports, without the group's mutex.
@@ -125,6 +128,10 @@ func (s *snapshotTransfers) sendSnapshot(recipient memberID, progress *snapshotP
 		return err
 	}
 	defer func() { err = errors.Join(err, snapshot.Close()) }()
+	if manifest, canBeManifest := snapshot.(ManifestSnapshot); canBeManifest && manifest.IsManifest() {
+		header.IsManifest = true
+		defer func() { manifest.FinishTransfer(err) }()
+	}
 	if err := g.digests.waitUntilSnapshotIsAllowed(header.LastIndex, recipient); err != nil {
 		return err
 	}
@@ -143,17 +150,27 @@ func (s *snapshotTransfers) sendSnapshot(recipient memberID, progress *snapshotP
 		return err
 	}
 	progress.sentBytes.Store(0)
-	if err = stream.Send(&pb.RaftSnapshotChunk{Header: header}); err == nil {
-		err = encodeSnapshot(chunkWriter{stream, snapshot, g.host.snapshotLimiter, func(byteCount int) {
-			progress.sentBytes.Add(int64(byteCount))
-			stallTimer.Reset(stallTimeout)
-			progress.hasSentChunk.Store(true)
-		}}, snapshot)
+	output := chunkWriter{stream, snapshot, g.host.snapshotLimiter, func(byteCount int) {
+		progress.sentBytes.Add(int64(byteCount))
+		stallTimer.Reset(stallTimeout)
+		progress.hasSentChunk.Store(true)
+	}}
+	if err = stream.Send(&pb.RaftSnapshotChunk{Header: header}); err == nil && header.IsManifest {
+		_, err = snapshot.WriteTo(output)
+	} else if err == nil {
+		err = encodeSnapshot(output, snapshot.WriteTo)
 	}
-	if err != nil && !errors.Is(err, io.EOF) { // After io.EOF, CloseAndRecv returns the recipient's error.
+	if err != nil && !errors.Is(err, io.EOF) { // After io.EOF, Recv returns the recipient's error.
 		return err
 	}
-	_, err = stream.CloseAndRecv()
+	for err = stream.CloseSend(); err == nil; {
+		var response *pb.RaftSnapshotProgress
+		response, err = stream.Recv()
+		output.onSent(int(response.GetFetchedBytes()))
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
 	return err
 }
 
@@ -189,8 +206,37 @@ func (w chunkWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// receiveSnapshot stores a snapshot in a file and offers it to Raft. It must be called without mutex.
-func (s *snapshotTransfers) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() ([]byte, error)) error {
+// snapshotStream is the recipient's side of InstallSnapshot.
+type snapshotStream interface {
+	Context() context.Context
+	Recv() (*pb.RaftSnapshotChunk, error)
+	Send(*pb.RaftSnapshotProgress) error
+}
+
+// chunkReader reads the data of a snapshot. It fails when ctx ends, or after timeout without a chunk.
+type chunkReader struct {
+	ctx     context.Context
+	stream  snapshotStream
+	timeout time.Duration
+	data    []byte
+}
+
+func (r *chunkReader) Read(output []byte) (int, error) {
+	if len(r.data) == 0 {
+		ctx, cancel := context.WithTimeout(r.ctx, r.timeout)
+		defer cancel()
+		chunk, err := receiveUnlessCanceled(ctx, r.stream.Recv)
+		if r.data = chunk.GetData(); err != nil {
+			return 0, err
+		}
+	}
+	count := copy(output, r.data)
+	r.data = r.data[count:]
+	return count, nil
+}
+
+// receiveSnapshot stores a snapshot in a file and offers it to Raft. It must be called without mutex, on a goroutine that Close waits for.
+func (s *snapshotTransfers) receiveSnapshot(header *pb.RaftSnapshotHeader, stream snapshotStream) error {
 	g := s.group
 	select {
 	case g.host.incomingSnapshots <- struct{}{}:
@@ -201,7 +247,9 @@ func (s *snapshotTransfers) receiveSnapshot(header *pb.RaftSnapshotHeader, readC
 	ctx, cancel := context.WithCancel(g.context)
 	defer cancel()
 	sender, snapshot := memberID(header.FromMemberId), &incomingSnapshot{id: drawNonzeroBits(64), header: header, cancelTransfer: cancel}
-	snapshot.measureFreedBytes = sync.OnceValues(g.space.measureStoredBytes)
+	if snapshot.measureFreedBytes = sync.OnceValues(g.space.measureStoredBytes); header.IsManifest {
+		snapshot.measureFreedBytes = func() (int64, error) { return 0, nil } // The state is kept.
+	}
 	history := divergence.NewHistory(raftgroup.GetLastID(header), header.Membership)
 	isAdmitted := func() bool {
 		return g.conflicts.admitHistory(sender.GetNodeID(), history, header.FromMemberId) && g.messages.acceptsMessagesFrom(sender)
@@ -215,15 +263,21 @@ func (s *snapshotTransfers) receiveSnapshot(header *pb.RaftSnapshotHeader, readC
 	if !isStarted {
 		return g.newNotReadyError("accepts no snapshot now")
 	}
-	err := g.host.snapshotFiles.writeSnapshotFile(snapshot.id, func() ([]byte, error) {
-		chunkContext, cancel := context.WithTimeout(ctx, g.timing.ConvertToDuration(g.timing.SnapshotStallTicks))
-		defer cancel()
-		return receiveUnlessCanceled(chunkContext, readChunk)
+	input := &chunkReader{ctx: ctx, stream: stream, timeout: g.timing.ConvertToDuration(g.timing.SnapshotStallTicks)}
+	err := g.host.snapshotFiles.writeSnapshotFile(snapshot.id, func(file io.Writer) error {
+		if header.IsManifest {
+			return s.stageSnapshot(snapshot, input, file)
+		}
+		_, err := io.CopyBuffer(file, input, make([]byte, snapshotChunkBytes))
+		return err
 	}, func(fileBytes int64) error { return g.space.claimRestoreSpace(snapshot, fileBytes) }, g.splits.reserveSnapshot)
 	if err == nil {
 		err = g.splits.prepareToDiscardState(ctx, header.Membership.GetSplits(), header.LastIndex)
 	}
 	g.update(func() {
+		if err == nil && snapshot.staged != nil && !(s.isStateIdle() && snapshot.staged.IsBaseCurrent()) {
+			err = g.newNotReadyError("has changed its state since the snapshot was staged")
+		}
 		if err == nil && isAdmitted() && !g.host.incarnations.isFenced(header.Envelope.GetSender()) {
 			g.host.learnIncarnations(header.Membership.GetIncarnations()...)
 			message := convertToRaftMessage(sender, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgSnap), Term: header.LeaderTerm})
@@ -231,13 +285,13 @@ func (s *snapshotTransfers) receiveSnapshot(header *pb.RaftSnapshotHeader, readC
 			g.node.StepMessage(message)
 			g.processReady()
 		}
-		if !snapshot.isAccepted {
-			s.incoming = nil
-		}
 	})
 	if !snapshot.isAccepted {
 		g.host.snapshotFiles.discardSnapshotFile(snapshot.id)
-		g.space.releaseRestoreSpace(snapshot)
+		if g.space.releaseRestoreSpace(snapshot); snapshot.staged != nil {
+			snapshot.staged.Discard()
+		}
+		g.update(func() { s.incoming = nil })
 	}
 	return err
 }

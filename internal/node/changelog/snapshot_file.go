@@ -19,7 +19,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
-// A snapshot has the same bytes on the wire and in its file: snapshotHeader, the state machine's
+// A snapshot has the same bytes on the wire and in its file, unless it is sent as a manifest: snapshotHeader, the state machine's
 // stream, and a trailer with the stream's length and checksum.
 const (
 	// snapshotHeader is the magic number followed by the format version. It has no checksum, so readers skip it: the
@@ -48,11 +48,11 @@ func (w *checksumWriter) encodeTrailer() []byte {
 	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, w.length), w.checksum)
 }
 
-func encodeSnapshot(output io.Writer, snapshot Snapshot) error {
+func encodeSnapshot(output io.Writer, writeStream func(io.Writer) (int64, error)) error {
 	var checksum checksumWriter
 	buffered := bufio.NewWriterSize(output, snapshotChunkBytes)
 	_, _ = buffered.WriteString(snapshotHeader) // Flush returns the first error.
-	if _, err := snapshot.WriteTo(io.MultiWriter(&checksum, buffered)); err != nil {
+	if _, err := writeStream(io.MultiWriter(&checksum, buffered)); err != nil {
 		return err
 	}
 	_, _ = buffered.Write(checksum.encodeTrailer())
@@ -71,27 +71,33 @@ func (s *snapshotFiles) getSnapshotPath(snapshotID uint64) string {
 	return s.config.FS.PathJoin(s.config.Directory, fmt.Sprintf("%016x%s", snapshotID, snapshotSuffix))
 }
 
-// writeSnapshotFile durably stores the chunks that readChunk returns before io.EOF, verifies them, and
-// passes the stream to check. It passes the file's size to checkSpace after every snapshotSyncBytes.
-func (s *snapshotFiles) writeSnapshotFile(snapshotID uint64, readChunk func() ([]byte, error), checkSpace func(int64) error, check func(io.Reader) error) error {
+// snapshotFileWriter syncs file, and passes its size to checkSpace, after every snapshotSyncBytes.
+type snapshotFileWriter struct {
+	file                       vfs.File
+	writeCount                 *atomic.Uint64
+	checkSpace                 func(fileBytes int64) error
+	syncedBytes, unsyncedBytes int64
+}
+
+func (w *snapshotFileWriter) Write(data []byte) (int, error) {
+	w.writeCount.Add(1)
+	count, err := w.file.Write(data)
+	if w.unsyncedBytes += int64(count); err == nil && w.unsyncedBytes >= snapshotSyncBytes {
+		w.syncedBytes, w.unsyncedBytes = w.syncedBytes+w.unsyncedBytes, 0
+		if err = w.file.SyncData(); err == nil {
+			err = w.checkSpace(w.syncedBytes)
+		}
+	}
+	return count, err
+}
+
+// writeSnapshotFile durably stores what write produces, verifies it, and passes the stream to check.
+func (s *snapshotFiles) writeSnapshotFile(snapshotID uint64, write func(io.Writer) error, checkSpace func(int64) error, check func(io.Reader) error) error {
 	file, err := s.config.SnapshotFS.Create(s.getSnapshotPath(snapshotID), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	for fileBytes, unsyncedBytes := int64(0), 0; err == nil; {
-		var chunk []byte
-		if chunk, err = readChunk(); err == nil {
-			s.writeCount.Add(1)
-			_, err = file.Write(chunk)
-		}
-		if unsyncedBytes += len(chunk); err == nil && unsyncedBytes >= snapshotSyncBytes {
-			fileBytes, unsyncedBytes = fileBytes+int64(unsyncedBytes), 0
-			if err = file.SyncData(); err == nil {
-				err = checkSpace(fileBytes)
-			}
-		}
-	}
-	if errors.Is(err, io.EOF) {
+	if err = write(&snapshotFileWriter{file: file, writeCount: s.writeCount, checkSpace: checkSpace}); err == nil {
 		err = errors.Join(file.Sync(), statefile.SyncDirectory(s.config.FS, s.config.Directory))
 	}
 	if err := errors.Join(err, file.Close()); err != nil {

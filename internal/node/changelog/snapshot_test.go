@@ -61,10 +61,10 @@ func TestRecipientEndsStalledSnapshot(t *testing.T) {
 	c := startCluster(t, 1, 1, 1, 1, func(config *Config) { config.Timing = timing.New(time.Millisecond, heartbeatTicks, electionTicks) })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	err := c.getHost(nodeA).GetGroup(1).snapshots.receiveSnapshot(&pb.RaftSnapshotHeader{LeaderTerm: math.MaxUint64}, func() ([]byte, error) {
+	err := c.getHost(nodeA).GetGroup(1).snapshots.receiveSnapshot(&pb.RaftSnapshotHeader{LeaderTerm: math.MaxUint64}, fakeSnapshotStream(func() ([]byte, error) {
 		<-ctx.Done()
 		return nil, errLinkDown
-	})
+	}))
 	if !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("receiveSnapshot returned %v, expected a timeout", err)
 	}
@@ -139,4 +139,15 @@ func TestRecipientNeedsOneSnapshotAlthoughTheLogPassesItsLimitMeanwhile(t *testi
 			return progress.sentBytes.Load() == 0
 		})
 	})
+}
+
+// fakeSnapshotStream returns the data of each chunk.
+type fakeSnapshotStream func() ([]byte, error)
+
+func (fakeSnapshotStream) Context() context.Context            { return context.Background() }
+func (fakeSnapshotStream) Send(*pb.RaftSnapshotProgress) error { return nil }
+
+func (s fakeSnapshotStream) Recv() (*pb.RaftSnapshotChunk, error) {
+	data, err := s()
+	return &pb.RaftSnapshotChunk{Data: data}, err
 }

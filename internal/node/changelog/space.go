@@ -144,11 +144,7 @@ type SizedStateMachine interface {
 // It must be called without mutex, and releaseRestoreSpace must follow.
 func (s *spaceLimiter) claimRestoreSpace(snapshot *incomingSnapshot, fileBytes int64) (err error) {
 	g := s.group
-	defer func() {
-		if apierror.HasCode(err, apierror.Overloaded) {
-			g.update(func() { s.refusedSnapshotIndex = snapshot.header.LastIndex })
-		}
-	}()
+	defer func() { s.recordRefusal(snapshot, err) }()
 	if !g.host.space.getSpaceLevel().AllowsEdits() {
 		return apierror.New(apierror.Overloaded, "the snapshot would use the disk space that is reserved for ClassUrgent")
 	}
@@ -160,6 +156,28 @@ func (s *spaceLimiter) claimRestoreSpace(snapshot *incomingSnapshot, fileBytes i
 		snapshot.claimedBytes.Add(addedBytes)
 	}
 	return err
+}
+
+// checkStagingSpace returns an error unless byteCount more of snapshot fits on the disk. It must be called without mutex.
+func (s *spaceLimiter) checkStagingSpace(snapshot *incomingSnapshot, byteCount int64) error {
+	isAllowed, tracker := diskspace.Usage.AllowsEdits, s.group.host.restoreSpace
+	if byteCount < snapshotSyncBytes && snapshot.fetchedBytes.Load() < snapshotSyncBytes {
+		isAllowed = diskspace.Usage.AllowsReplication // The log would bring as much.
+	}
+	err := tracker.ClaimSpace(byteCount, isAllowed)
+	if err == nil {
+		tracker.ReleaseSpace(byteCount)
+		return nil
+	}
+	err = apierror.New(apierror.Overloaded, "a snapshot needs %d more bytes: %v", byteCount, err)
+	s.recordRefusal(snapshot, err)
+	return err
+}
+
+func (s *spaceLimiter) recordRefusal(snapshot *incomingSnapshot, err error) {
+	if apierror.HasCode(err, apierror.Overloaded) {
+		s.group.update(func() { s.refusedSnapshotIndex = snapshot.header.LastIndex })
+	}
 }
 
 func (s *spaceLimiter) releaseRestoreSpace(snapshot *incomingSnapshot) {

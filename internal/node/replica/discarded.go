@@ -60,6 +60,7 @@ func (r *Redactor) redactStore(ctx context.Context, directory string, log change
 		}
 		return discarded.RestorePartition(keyspace.PartitionID(id), index, stream)
 	})
+	discarded.DiscardStagedFiles()
 	err = discarded.ScanPartitions(func(id keyspace.PartitionID, stored *pb.StoredPartition) error {
 		if stored.Range == nil {
 			return nil

@@ -113,17 +113,11 @@ type pacedSnapshot struct {
 }
 
 func (s pacedSnapshot) WriteTo(output io.Writer) (int64, error) {
-	return s.Snapshot.WriteTo(snapshotWriter{s.Snapshot, output, s.pressure.PaceReplicaCopy(context.Background(), output)})
-}
-
-type snapshotWriter struct {
-	snapshot      changelog.UrgentSnapshot
-	direct, paced io.Writer
-}
-
-func (w snapshotWriter) Write(data []byte) (int, error) {
-	if w.snapshot.IsUrgent() {
-		return w.direct.Write(data)
-	}
-	return w.paced.Write(data)
+	paced := s.pressure.PaceReplicaCopy(context.Background(), output)
+	return s.Snapshot.WriteTo(writerFunc(func(data []byte) (int, error) {
+		if s.IsUrgent() {
+			return output.Write(data)
+		}
+		return paced.Write(data)
+	}))
 }

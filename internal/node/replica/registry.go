@@ -86,11 +86,12 @@ func (s *registry) ListStoredGroups() (groups []changelog.GroupID, _ error) {
 	return groups, err
 }
 
-// DeleteOrphanedSegments deletes the segment files of the partitions without a replica, which a crash during a split leaves.
-// The change log must have opened its state machines.
-func (s *registry) DeleteOrphanedSegments() error {
+// DeleteOrphanedFiles deletes what a crash leaves: the segment files of a split's child without a replica, and the staged files of
+// snapshots that were not accepted. The change log must have opened its state machines, and must not have received a snapshot.
+func (s *registry) DeleteOrphanedFiles() error {
 	s.rangeMutex.Lock()
 	defer s.rangeMutex.Unlock()
+	s.store.DiscardStagedFiles()
 	return s.indexer.DeletePartitions(func(id keyspace.PartitionID) bool { return s.getReplica(id) == nil })
 }
 

@@ -50,7 +50,7 @@ type Config struct {
 	Pressure *pressure.Controller
 	// DialNode returns a connection to another node without blocking.
 	DialNode func(changelog.NodeID, transport.Traffic) (grpc.ClientConnInterface, error)
-	// Pool and ResolveAddress serve the copies of segments.
+	// Pool and ResolveAddress serve the copies of segments and texts.
 	Pool           *transport.Pool
 	ResolveAddress func(changelog.NodeID) (address string, found bool)
 	// GetMap returns nil while the node has no cluster map.

@@ -193,7 +193,12 @@ func (r *replica) ReserveSnapshot(input io.Reader) error {
 	if err != nil {
 		return err
 	}
-	s, incoming := r.registry, header.Partition
+	return r.reserveRange(header.Partition)
+}
+
+// reserveRange returns ReplicaNotReady while another replica of the node can own a key of incoming.
+func (r *replica) reserveRange(incoming *pb.StoredPartition) error {
+	s := r.registry
 	s.rangeMutex.Lock()
 	defer s.rangeMutex.Unlock()
 	// Ranges only shrink, and Raft accepts only a snapshot that is later than the replica's state.

@@ -95,9 +95,6 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 		threshold = minServingBulkBytes
 	}
 	minCopyBytes := build.GetTotalCost(ix.getSizeInScope()) / build.IndexingToCopyCostRatio
-	if isServing {
-		threshold = max(threshold, minCopyBytes)
-	}
 	pass := &build.Pass{}
 	var peerIDs []build.UnitID
 	if unscannedBytes := ix.countUnscannedBytes(views); unscannedBytes >= threshold || isServing && unscannedBytes > minCopyBytes && hasUnreadableText(views) {
@@ -116,7 +113,7 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 		return
 	}
 	if s.setBuildMarker(true); copiesOrgs {
-		s.copyOrgs(ctx, pass)
+		s.copyMissingSegments(ctx, pass)
 	}
 	scannedBytes := pass.GetBytes()
 	if s.hadDirectory && !copiesOrgs {

@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"io"
+	"maps"
 	"net/http/httputil"
+	"slices"
 	"sync"
 
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/load/pressure"
@@ -16,24 +18,44 @@ import (
 )
 
 const (
-	// copyFileBytes is the size after which a copy of whole organizations starts another file.
+	// copyFileBytes is the size after which a copy of segments starts another file.
 	copyFileBytes = 16 << 20
 	// fileBufferBytes is the size of the writes of a copy. Aligned, large ones let the kernel use large pages.
 	fileBufferBytes = 512 << 10
 )
 
-// copyOrgs copies the organizations that this replica mostly lacks from one that serves them.
-func (s *bulkScan) copyOrgs(ctx context.Context, pass *build.Pass) {
-	ix := s.owner
-	for _, source := range s.ListPeers(ctx) {
-		orgs := pass.FindMissingOrgs()
-		if len(orgs) == 0 || ctx.Err() != nil {
+// copyMissingSegments copies from the replicas that serve them the segments for which that costs less than indexing what this one lacks.
+func (s *bulkScan) copyMissingSegments(ctx context.Context, pass *build.Pass) {
+	ix, sources := s.owner, s.ListPeers(ctx)
+	self, _, _ := ix.peers.GetNodes()
+	copier := segmentCopier{peers: ix.peers, partition: ix.partition, key: ix.key, files: ix.files, sources: sources, adoptFile: ix.adoptScannedFile}
+	// A further attempt follows if a source has failed, or has merged a segment meanwhile.
+	for attempt := range sources {
+		missing := pass.ListMissingTexts()
+		if len(missing) == 0 || ctx.Err() != nil {
 			return
 		}
-		if err := s.DownloadSegments(ctx, source, &pb.CopySegmentsRequest{Orgs: orgs}, ix.receiveFiles); err != nil {
-			ix.indexer.Logger.Info("cannot copy segments", "directory", ix.files.directory, "node", source, "error", err)
+		orgs := slices.Sorted(maps.Keys(missing))
+		listed, isListed := copier.listSegments(ctx, orgs, uint64(self)+uint64(attempt))
+		var err error
+		if isListed {
+			err = copier.fetchSegments(ctx, slices.DeleteFunc(listed, func(summary *pb.SegmentSummary) bool { return !isWorthCopying(summary, missing[summary.Org]) }))
+		} else if orgs = slices.DeleteFunc(orgs, func(org string) bool { return !missing[org].IsCheaperToCopy }); len(orgs) > 0 {
+			// Replicas before cluster version 3 send only whole organizations.
+			_, err = copier.downloadFiles(ctx, sources[attempt], &pb.CopySegmentsRequest{Orgs: orgs})
 		}
+		if err == nil {
+			return
+		}
+		ix.indexer.Logger.Info("cannot copy segments", "directory", ix.files.directory, "error", err)
 	}
+}
+
+// isWorthCopying assumes that the segment has each missing text within its timestamps.
+func isWorthCopying(summary *pb.SegmentSummary, missing build.MissingTexts) bool {
+	first, _ := slices.BinarySearch(missing.Timestamps, keyspace.Timestamp(summary.FirstTimestamp))
+	end, _ := slices.BinarySearch(missing.Timestamps, keyspace.Timestamp(summary.LastTimestamp+1))
+	return end > first && (missing.IsCheaperToCopy || (end-first)*build.IndexingToCopyCostRatio > int(summary.DocumentCount))
 }
 
 var fileBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, fileBufferBytes) }}
@@ -47,28 +69,6 @@ func copyFile(output io.Writer, input io.Reader) error {
 	return errors.Join(err, buffer.Flush())
 }
 
-func (ix *Index) receiveFiles(response io.Reader) error {
-	for input := bufio.NewReader(response); ; {
-		if _, err := input.Peek(1); errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err := ix.receiveFile(httputil.NewChunkedReader(input)); err != nil {
-			return err
-		}
-	}
-}
-
-func (ix *Index) receiveFile(input io.Reader) error {
-	if ix.indexer.isDiskFull.Load() {
-		return fmt.Errorf("the disk of %s has no space for builds", ix.files.directory)
-	}
-	file, err := ix.files.writeFile(func(output io.Writer) error { return copyFile(output, input) })
-	if err != nil {
-		return err
-	}
-	return ix.adoptScannedFile(file)
-}
-
 // SendSegments writes the response to request.
 func (ix *Index) SendSegments(ctx context.Context, request *pb.CopySegmentsRequest, response io.Writer) error {
 	defer ix.files.pinFiles().release()
@@ -77,28 +77,79 @@ func (ix *Index) SendSegments(ctx context.Context, request *pb.CopySegmentsReque
 		return ix.sendRound(ctx, request.Round, response)
 	case request.Unit != nil:
 		return ix.bulk.SendUnit(ctx, request, response, ix.indexer.Pressure.PaceSends(ctx, response))
+	case request.ListsSegments:
+		return ix.sendSegmentList(request.ListedOrgs, response)
+	case len(request.Segments) > 0:
+		return sendFiles([][]segment.Entry{ix.findSegments(request.Segments)}, ix.indexer.Pressure.PaceReplicaPart(ctx, response))
 	default:
-		return ix.sendOrgs(ctx, request.Orgs, ix.indexer.Pressure.PaceReplicaCopy(ctx, response))
+		return sendFiles(cutIntoFiles(ix.listPublishedSegments(request.Orgs)), ix.indexer.Pressure.PaceReplicaCopy(ctx, response))
 	}
 }
 
-func (ix *Index) sendOrgs(ctx context.Context, names []string, response io.Writer) error {
-	var files [][]segment.Entry
-	lastFileBytes := copyFileBytes
-	for _, name := range names {
-		org := ix.catalog.GetOrg(name)
-		if org == nil {
-			continue
-		}
-		for live := range ix.getOrgIndex(org).published.Load().index.GetSegments() {
-			if lastFileBytes >= copyFileBytes {
-				files, lastFileBytes = append(files, nil), 0
+// listPublishedSegments requires that the files are pinned.
+func (ix *Index) listPublishedSegments(orgs []string) (entries []segment.Entry) {
+	for _, name := range orgs {
+		if org := ix.catalog.GetOrg(name); org != nil {
+			for live := range ix.getOrgIndex(org).published.Load().index.GetSegments() {
+				entries = append(entries, segment.Entry{Org: name, Segment: live})
 			}
-			files[len(files)-1] = append(files[len(files)-1], segment.Entry{Org: name, Segment: live})
-			lastFileBytes += live.GetSize()
 		}
 	}
+	return entries
+}
+
+// sendSegmentList states timestamps only if orgs is not empty, since that reads the table of each segment.
+func (ix *Index) sendSegmentList(orgs []string, response io.Writer) error {
+	statesTimestamps := len(orgs) > 0
+	if !statesTimestamps {
+		for _, o := range ix.getOrgIndexes() {
+			orgs = append(orgs, o.org.Name)
+		}
+	}
+	list := &pb.SegmentList{BytesPerSecond: max(ix.indexer.Pressure.GetState().NetworkBytesPerSecond, 1)}
+	for _, entry := range ix.listPublishedSegments(orgs) {
+		summary, timestamps := getSegmentID(entry).encode(), timestampRange{}
+		if statesTimestamps {
+			if entry.Segment.PrefetchIdentities(); entry.Segment.ReadTable(func() { timestamps = getTextTimestamps(entry.Segment) }) != nil {
+				continue // The scrub or a search reports the damage.
+			}
+		}
+		summary.FirstTimestamp, summary.LastTimestamp = uint64(timestamps.first), uint64(timestamps.last)
+		list.Segments = append(list.Segments, summary)
+	}
+	encoded, err := list.MarshalVT()
+	if err == nil {
+		_, err = response.Write(encoded)
+	}
+	return err
+}
+
+func (ix *Index) findSegments(summaries []*pb.SegmentSummary) []segment.Entry {
+	var orgs []string
+	isRequested := map[segmentID]bool{}
+	for _, summary := range summaries {
+		orgs, isRequested[decodeSegmentID(summary)] = append(orgs, summary.Org), true
+	}
+	return slices.DeleteFunc(ix.listPublishedSegments(slices.Compact(orgs)), func(entry segment.Entry) bool { return !isRequested[getSegmentID(entry)] })
+}
+
+func cutIntoFiles(entries []segment.Entry) (files [][]segment.Entry) {
+	lastFileBytes := copyFileBytes
+	for _, entry := range entries {
+		if lastFileBytes >= copyFileBytes {
+			files, lastFileBytes = append(files, nil), 0
+		}
+		files[len(files)-1] = append(files[len(files)-1], entry)
+		lastFileBytes += entry.Segment.GetSize()
+	}
+	return files
+}
+
+func sendFiles(files [][]segment.Entry, response io.Writer) error {
 	for _, entries := range files {
+		if len(entries) == 0 {
+			continue
+		}
 		output := httputil.NewChunkedWriter(response)
 		if err := segment.WriteFile(output, entries); err != nil {
 			return err

@@ -46,9 +46,11 @@ func (ix *Index) shrinkFiles(obsolete []*storedFile, byFile map[*segment.File][]
 	return firstErr
 }
 
-// DeletePartitions deletes the directories of the partitions that isDeleted selects, which must have no open generation.
+// DeletePartitions deletes the directories of the partitions that isDeleted selects, which must have no open generation,
+// and all StagedSegments.
 func (x *Indexer) DeletePartitions(isDeleted func(keyspace.PartitionID) bool) error {
 	names, err := x.FS.List(x.Directory)
+	err = errors.Join(err, x.FS.RemoveAll(x.FS.PathJoin(x.Directory, stagedDirectoryName)))
 	for _, name := range names {
 		if id, parseErr := strconv.ParseUint(name, 10, 32); parseErr == nil && isDeleted(keyspace.PartitionID(id)) {
 			err = errors.Join(err, x.FS.RemoveAll(x.getPartitionDirectory(keyspace.PartitionID(id))))

@@ -3,6 +3,7 @@ package store
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/genswitch/genswitch/internal/base/frame"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -17,7 +19,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
 )
 
-const restoreBatchBytes = 2 << 20
+const restoreBatchBytes, streamBufferBytes = 2 << 20, 256 << 10
 
 // Snapshot is an immutable view of one partition.
 type Snapshot struct {
@@ -29,6 +31,8 @@ type Snapshot struct {
 	// number orders the snapshots of a store. isRepetition means that a scrub has interrupted the partition's previous transfer.
 	number       uint64
 	isRepetition bool
+	// transfer is nil unless OfferTexts has been called.
+	transfer *textOffer
 }
 
 // NewSnapshot returns the current state of partition. The caller must close it.
@@ -42,65 +46,125 @@ func (s *Store) NewSnapshot(partition keyspace.PartitionID) *Snapshot {
 
 // Close releases the snapshot.
 func (s *Snapshot) Close() error {
+	s.withdrawTexts()
 	s.unpinFiles()
 	return s.source.Close()
 }
 
-// WriteTo serializes the partition as length-prefixed frames: a header, alternating keys and
-// values, and an empty frame. A text is sent as its record, wherever it is stored, or as an
-// empty frame if it is damaged on every replica. The change log checksums the stream.
+// WriteTo serializes the partition as length-prefixed frames: a header, alternating keys and values, and an empty frame.
+// After OfferTexts it writes a manifest, which has the locations of texts and a trailer. Otherwise a text is sent as its
+// record, or as an empty frame if it is damaged on every replica.
 func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
-	s.store.transfers.runningCount.Add(1)
-	defer func() { s.finishTransfer(err) }()
-	state, configuration, err := s.GetPartition(s.partition)
-	if err != nil {
+	if !s.IsManifest() {
+		s.store.transfers.runningCount.Add(1)
+		defer func() { s.FinishTransfer(err) }()
+	}
+	header := &pb.SnapshotHeader{FormatVersion: formatVersion}
+	if header.Partition, header.Configuration, err = s.GetPartition(s.partition); err != nil {
 		return 0, err
 	}
-	markers, err := s.GetCutMarkers(s.partition)
-	if err != nil {
+	if header.CutMarkers, err = s.GetCutMarkers(s.partition); err != nil {
 		return 0, err
 	}
-	header, err := (&pb.SnapshotHeader{FormatVersion: formatVersion, Partition: state, Configuration: configuration, CutMarkers: markers}).MarshalVT()
-	if err != nil {
+	if s.IsManifest() {
+		header.TransferId = s.transfer.id
+	}
+	state, buffered := header.Partition, bufio.NewWriterSize(output, streamBufferBytes)
+	if state.Range != nil {
+		if err := s.store.db.FindTableDamage(context.Background(), append(s.listPositionSpans(state), getDataSpans(keyspace.DecodeRange(state.Range))...)); err != nil {
+			return 0, err
+		}
+	}
+	if err := frame.WriteMessage(buffered, header); err != nil {
 		return 0, err
 	}
-	buffered := bufio.NewWriterSize(output, 256<<10)
-	writeFrame := func(data []byte) error {
-		written += frame.PrefixBytes + int64(len(data))
-		return frame.Write(buffered, data)
-	}
-	if err := writeFrame(header); err != nil {
-		return written, err
-	}
-	buffer := textfile.NewBuffer()
+	buffer, trailer := textfile.NewBuffer(), &pb.SnapshotTrailer{}
 	defer buffer.Release()
-	writePair := func(key, value []byte) (err error) {
+	err = s.scanRows(s.partition, state, func(key, value []byte) (err error) {
 		if s.IsInterrupted() {
 			return errSnapshotInterrupted
 		}
-		if key[0] == tableTexts {
+		if trailer.RowDigest += hashRow(key, value); key[0] == tableTexts && !s.IsManifest() {
 			if value, err = resolveRecord(key, value, buffer, s.store.readOrRepairRecord); err != nil && !errors.Is(err, ErrNoIntactCopy) {
 				return s.store.reportTextError(err)
 			}
 		}
-		return errors.Join(writeFrame(key), writeFrame(value))
+		written += int64(len(key) + len(value))
+		return writeRow(buffered, key, value)
+	})
+	if err != nil {
+		return written, err
 	}
-	if state.Range != nil {
-		spans := getDataSpans(keyspace.DecodeRange(state.Range))
-		if err := s.store.db.FindTableDamage(context.Background(), append(s.listPositionSpans(state), spans...)); err != nil {
-			return written, err
-		}
-		for _, span := range spans {
-			if err := s.scanSpan(span, writePair); err != nil {
-				return written, err
+	if err = frame.Write(buffered, nil); s.IsManifest() {
+		err = frame.WriteMessage(buffered, trailer)
+	}
+	return written, cmp.Or(err, buffered.Flush())
+}
+
+// scanRows visits, in key order, the rows that are equal on all replicas at one applied index, apart from the values of the text
+// table and from purges. It omits superseded texts.
+func (r Reader) scanRows(partition keyspace.PartitionID, state *pb.StoredPartition, visit func(key, value []byte) error) (err error) {
+	if state.GetRange() == nil {
+		return nil
+	}
+	keys, isSuperseded := keyspace.DecodeRange(state.Range), map[string]bool{}
+	for _, span := range getDataSpans(keys) {
+		visitRow := visit
+		switch span.Start[0] {
+		case tableGarbage:
+			visitRow = func(key, _ []byte) error {
+				isSuperseded[string(key[1:])] = true
+				return nil
+			}
+		case tableResets:
+			err = r.scanPositions(partition, state, 0, filterPositions(keys, visit))
+		case tableTexts:
+			visitRow = func(key, value []byte) error {
+				if isSuperseded[string(key[1:])] {
+					return nil
+				}
+				return visit(key, value)
 			}
 		}
-		if err := s.scanPositions(s.partition, state, 0, filterPositions(keyspace.DecodeRange(state.Range), writePair)); err != nil {
-			return written, err
+		if err == nil {
+			err = r.scanSpan(span, visitRow)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	err = errors.Join(writeFrame(nil), buffered.Flush())
-	return written, err
+	return nil
+}
+
+// hashRow omits the location of a text, which differs among replicas.
+func hashRow(key, value []byte) uint64 {
+	if key[0] == tableTexts {
+		value = nil
+	}
+	return xxh3.HashSeed(value, xxh3.Hash(key))
+}
+
+func writeRow(output *bufio.Writer, key, value []byte) error {
+	return cmp.Or(frame.Write(output, key), frame.Write(output, value))
+}
+
+// rowReader reads the rows of a snapshot. key is empty after the last one.
+type rowReader struct {
+	input      io.Reader
+	key, value []byte
+}
+
+func (r *rowReader) readRow() (err error) {
+	if r.key, err = readFrame(r.input, r.key); err == nil && len(r.key) > 0 {
+		r.value, err = readFrame(r.input, r.value)
+	}
+	return err
+}
+
+// readTrailer follows the last row.
+func (r *rowReader) readTrailer() (*pb.SnapshotTrailer, error) {
+	trailer := &pb.SnapshotTrailer{}
+	return trailer, frame.NewReader(r.input).ReadMessage(trailer)
 }
 
 func (s *Snapshot) listPositionSpans(state *pb.StoredPartition) (spans []pebble.KeyRange) {
@@ -135,17 +199,18 @@ func ReadSnapshotHeader(input io.Reader) (*pb.SnapshotHeader, error) {
 	return header, nil
 }
 
-// RestorePartition durably replaces partition with a stream from Snapshot.WriteTo, taken at
+// RestorePartition durably replaces partition with a stream from StageSnapshot or, unless that is a manifest, from Snapshot.WriteTo, taken at
 // appliedIndex. If it is interrupted, the partition is either unchanged or uninitialized.
 func (s *Store) RestorePartition(partition keyspace.PartitionID, appliedIndex uint64, input io.Reader) error {
-	buffered := bufio.NewReaderSize(input, 256<<10)
+	buffered := bufio.NewReaderSize(input, streamBufferBytes)
 	header, err := ReadSnapshotHeader(buffered)
 	if err != nil {
 		return err
 	}
-	// The range is recorded first, so that a repeated restore can delete the partial data.
-	partial := &pb.StoredPartition{Range: header.Partition.Range, Ancestors: header.Partition.Ancestors, Splits: header.Partition.Splits}
-	if err := s.resetPartition(partition, partial); err != nil {
+	if header.Partition.AppliedIndex = appliedIndex; header.TransferId != 0 {
+		return s.restoreStagedSnapshot(partition, header, &rowReader{input: buffered})
+	}
+	if err := s.resetPartition(partition, newPartialState(header.Partition)); err != nil {
 		return err
 	}
 	if err := s.restorePairs(buffered); err != nil {
@@ -156,9 +221,17 @@ func (s *Store) RestorePartition(partition keyspace.PartitionID, appliedIndex ui
 			return err
 		}
 	}
+	return s.finishRestore(partition, header)
+}
+
+// newPartialState is stored during a restore, so that its repetition or a removal can delete the rows of state.
+func newPartialState(state *pb.StoredPartition) *pb.StoredPartition {
+	return &pb.StoredPartition{Range: state.Range, Ancestors: state.Ancestors, Splits: state.Splits}
+}
+
+func (s *Store) finishRestore(partition keyspace.PartitionID, header *pb.SnapshotHeader) error {
 	batch := s.NewBatch(partition)
-	header.Partition.AppliedIndex = appliedIndex
-	if err = errors.Join(batch.commitRestore(header), batch.Close()); err != nil {
+	if err := errors.Join(batch.commitRestore(header), batch.Close()); err != nil {
 		return err
 	}
 	return s.Sync()
@@ -184,25 +257,24 @@ func (b *Batch) commitRestore(header *pb.SnapshotHeader) (err error) {
 	return b.Commit(header.Partition)
 }
 
+// restorePairs reads the rows of a snapshot that contains its texts, as those before cluster version 3 do.
 func (s *Store) restorePairs(input io.Reader) (err error) {
 	batch := s.db.NewBatch()
 	defer func() { err = errors.Join(err, batch.Close()) }()
 	var texts pendingTexts
 	defer texts.release()
-	var key, value []byte
+	rows := rowReader{input: input}
 	// A garbage key precedes its text in the stream. An earlier sweep would leave that text for ever.
 	var garbage []garbageItem
 	for mayReclaim := true; ; {
-		if key, err = readFrame(input, key); err != nil {
+		if err := rows.readRow(); err != nil {
 			return err
 		}
+		key, value := rows.key, rows.value
 		if len(key) == 0 {
 			if err = s.commitWithTexts(batch, &texts); err == nil {
 				s.garbage.addItems(garbage...)
 			}
-			return err
-		}
-		if value, err = readFrame(input, value); err != nil {
 			return err
 		}
 		if key[0] == tableTexts && len(value) == 0 {
@@ -250,10 +322,15 @@ func (s *Store) resetPartition(partition keyspace.PartitionID, state *pb.StoredP
 		return err
 	}
 	batch := s.NewBatch(partition)
-	if err = errors.Join(batch.batch.Delete(encodePartitionKey(tableConfiguration, partition), nil), batch.SetCutMarkers(partition, nil)); err == nil {
+	if err = batch.deleteConfiguration(); err == nil {
 		err = batch.commitDeletion(partition, previous, state)
 	}
 	return errors.Join(err, batch.Close())
+}
+
+// deleteConfiguration makes the partition uninitialized.
+func (b *Batch) deleteConfiguration() error {
+	return errors.Join(b.batch.Delete(encodePartitionKey(tableConfiguration, b.partition), nil), b.SetCutMarkers(b.partition, nil))
 }
 
 // commitDeletion is Commit, and also deletes the registers, texts and positions of a partition, which

@@ -24,6 +24,8 @@ type transferState struct {
 	runningCount      atomic.Int64
 	// interruptedPartitions is the set of each keyspace.PartitionID with no complete transfer since an interrupted one.
 	interruptedPartitions sync.Map
+	// offers maps the ID of each open textOffer to its *Snapshot.
+	offers sync.Map
 }
 
 // waitForTransfers delays the start of a scrub by up to timeout. That scrub then covers the erasures that arrive meanwhile, which would
@@ -75,8 +77,8 @@ func (s *Snapshot) WatchInterruption(ctx context.Context) (context.Context, cont
 	return ctx, cancel
 }
 
-// finishTransfer takes the result of WriteTo, whose output may have failed because of WatchInterruption.
-func (s *Snapshot) finishTransfer(err error) {
+// FinishTransfer takes the result of a transfer, which may have failed because of WatchInterruption.
+func (s *Snapshot) FinishTransfer(err error) {
 	transfers := &s.store.transfers
 	if transfers.runningCount.Add(-1); err == nil {
 		transfers.interruptedPartitions.Delete(s.partition)

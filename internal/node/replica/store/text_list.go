@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -116,14 +115,17 @@ func countReadBlocks() int64 {
 }
 
 // listExtents returns ascending ranges of the files that cover the texts of list from first to end.
-func listExtents(list *pb.TextList, first, end int) (extents []textfile.Location) {
+func listExtents(list *pb.TextList, first, end int) []textfile.Location {
 	locations := make([]textfile.Location, end-first)
 	for i := range locations {
 		_, locations[i] = getListedText(list, first+i)
 	}
-	slices.SortFunc(locations, func(a, b textfile.Location) int {
-		return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Offset, b.Offset))
-	})
+	return mergeExtents(locations)
+}
+
+// mergeExtents sorts locations, and returns ascending ranges of the files that cover them.
+func mergeExtents(locations []textfile.Location) (extents []textfile.Location) {
+	slices.SortFunc(locations, compareLocations)
 	for _, next := range locations {
 		if len(extents) > 0 {
 			last := &extents[len(extents)-1]

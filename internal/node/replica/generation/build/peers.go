@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	claimTimeout = 500 * time.Millisecond
-	// A sender that is silent for copyTimeout has failed.
-	copyTimeout = 10 * time.Second
+	// ClaimTimeout bounds a small call to another replica.
+	ClaimTimeout = 500 * time.Millisecond
+	// CopyTimeout is the silence after which a sender has failed.
+	CopyTimeout = 10 * time.Second
 	// A restarted node opens its replicas before it has joined their groups, and waits this long for a leader.
 	leaderTimeout = 3 * time.Second
 )
@@ -65,7 +66,7 @@ func callPeer[Request, Response any](s *Scan, node NodeID, request *Request,
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(s.Context, claimTimeout)
+	ctx, cancel := context.WithTimeout(s.Context, ClaimTimeout)
 	defer cancel()
 	return method(client, ctx, request)
 }
@@ -101,5 +102,5 @@ func (s *Scan) DownloadSegments(ctx context.Context, source NodeID, request *pb.
 	self, _, _ := s.Peers.GetNodes()
 	request.PartitionId, request.GenerationId, request.NodeId = uint32(s.Partition), s.GenerationID, uint64(self)
 	request.GenerationUuid = s.GenerationUUID
-	return s.Peers.Download(ctx, source, request, copyTimeout, consume)
+	return s.Peers.Download(ctx, source, request, CopyTimeout, consume)
 }

@@ -218,24 +218,25 @@ func (p unitPart) listTexts(freeBytes *int64) []store.HintedText {
 	return sorted
 }
 
-// countMissingBytes returns the cost of the part's current documents that the index lacks.
-func (p unitPart) countMissingBytes() (count int64) {
+// listMissingEntries yields the part's current documents that the index lacks.
+func (p unitPart) listMissingEntries(yield func(catalog.Entry) bool) {
 	view := p.org.GetDocuments()
 	var yielder pressure.Yielder
 	for _, ordinal := range p.ordinals {
 		yielder.Yield()
-		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && p.org.IsMissing(ordinal, entry) {
-			count += GetCost(entry)
+		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && p.org.IsMissing(ordinal, entry) && !yield(entry) {
+			return
 		}
 	}
-	return count
 }
 
 // isMostlyIndexed reports whether what the unit lacks is little enough to leave to a later pass.
 func (u *unit) isMostlyIndexed() bool {
 	var missingBytes int64
 	for _, part := range u.parts {
-		missingBytes += part.countMissingBytes()
+		for entry := range part.listMissingEntries {
+			missingBytes += GetCost(entry)
+		}
 	}
 	return missingBytes <= u.bytes/2
 }

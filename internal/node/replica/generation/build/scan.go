@@ -145,20 +145,31 @@ func sumBytes(units []*unit) (count int64) {
 // IndexingToCopyCostRatio is the CPU time of indexing a text over that of copying its index.
 const IndexingToCopyCostRatio = 5
 
-// FindMissingOrgs returns the organizations for which copying everything costs less than indexing the rest.
-func (p *Pass) FindMissingOrgs() (orgs []string) {
-	missingBytes := map[Org]int64{}
+// MissingTexts is what an index lacks of one organization.
+type MissingTexts struct {
+	// Timestamps are ascending.
+	Timestamps []keyspace.Timestamp
+	// IsCheaperToCopy means that copying all of the organization costs less than indexing these texts.
+	IsCheaperToCopy bool
+}
+
+// ListMissingTexts returns the texts of the pass that the index lacks, by organization.
+func (p *Pass) ListMissingTexts() map[string]MissingTexts {
+	missingBytes, timestamps := map[Org]int64{}, map[Org][]keyspace.Timestamp{}
 	for _, planned := range p.units {
 		for _, part := range planned.parts {
-			missingBytes[part.org] += part.countMissingBytes()
+			for entry := range part.listMissingEntries {
+				missingBytes[part.org] += GetCost(entry)
+				timestamps[part.org] = append(timestamps[part.org], entry.TextTimestamp)
+			}
 		}
 	}
+	missing := map[string]MissingTexts{}
 	for o, count := range missingBytes {
-		if count*IndexingToCopyCostRatio > o.GetCatalog().GetView().Size.TextBytes {
-			orgs = append(orgs, o.GetCatalog().Name)
-		}
+		slices.Sort(timestamps[o])
+		missing[o.GetCatalog().Name] = MissingTexts{timestamps[o], count*IndexingToCopyCostRatio > o.GetCatalog().GetView().Size.TextBytes}
 	}
-	return orgs
+	return missing
 }
 
 // PublishUnits offers the units of pass to the other replicas. mayBeIndexed means that earlier files may hold their documents.

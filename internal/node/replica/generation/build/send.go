@@ -52,7 +52,7 @@ func (s *unitSends) routeRequest(acceptsRedirect bool) (holder NodeID, isDirect 
 	case !acceptsRedirect || s.startedCount < directSendCount:
 		s.startedCount++
 		return 0, true
-	case len(s.holders) >= directSendCount || len(s.holders) > 0 && time.Since(s.firstTime) > claimTimeout:
+	case len(s.holders) >= directSendCount || len(s.holders) > 0 && time.Since(s.firstTime) > ClaimTimeout:
 		s.redirectCount++
 		return s.holders[s.redirectCount%len(s.holders)], false
 	default:
@@ -92,7 +92,7 @@ func (r unitResponse) waitWithSignals(ctx context.Context, wait func(context.Con
 	defer cancel()
 	signals.Go(func() {
 		defer cancel()
-		for ctxtime.TrySleep(ctx, claimTimeout) && r.writeSignal(waitSignal) == nil {
+		for ctxtime.TrySleep(ctx, ClaimTimeout) && r.writeSignal(waitSignal) == nil {
 		}
 	})
 	return wait(ctx)
@@ -165,7 +165,7 @@ func (c *Capacity) getSendSlots(receiver NodeID) *semaphore.Weighted {
 	return c.sendSlots[receiver]
 }
 
-// waitUntilObtained waits only for a unit that this replica builds or is receiving. A peer can learn of a claim up to claimTimeout before its holder.
+// waitUntilObtained waits only for a unit that this replica builds or is receiving. A peer can learn of a claim up to ClaimTimeout before its holder.
 func (u *unit) waitUntilObtained(ctx context.Context) error {
 	for isExpected := true; isExpected; isExpected = u.isBuiltHere.Load() || u.receivingCount.Load() > 0 {
 		select {
@@ -173,7 +173,7 @@ func (u *unit) waitUntilObtained(ctx context.Context) error {
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(2 * claimTimeout):
+		case <-time.After(2 * ClaimTimeout):
 		}
 	}
 	return nil

@@ -21,6 +21,18 @@ func IsIndexUsed(configuration *pb.Configuration, key generation.Key) bool {
 	return slices.ContainsFunc(configuration.Generations, func(description *pb.Generation) bool { return usesIndex(description, key) })
 }
 
+// ListReadyIndexes returns the indexes that the ready generations of configuration use.
+func ListReadyIndexes(configuration *pb.Configuration) (keys []generation.Key) {
+	for _, description := range configuration.GetGenerations() {
+		for _, use := range sharing.ListUses(description) {
+			if description.Ready && !slices.Contains(keys, getIndexKey(use)) {
+				keys = append(keys, getIndexKey(use))
+			}
+		}
+	}
+	return keys
+}
+
 // IsIndexActive reports whether the active generation of configuration uses the index with key.
 func IsIndexActive(configuration *pb.Configuration, key generation.Key) bool {
 	return slices.ContainsFunc(configuration.Generations, func(description *pb.Generation) bool {

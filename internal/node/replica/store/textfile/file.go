@@ -31,6 +31,8 @@ type file struct {
 	appends sync.WaitGroup
 	// syncedSize is written under Set.syncMutex.
 	syncedSize atomic.Int64
+	// isStaged means that the file's name is path followed by stagedSuffix.
+	isStaged atomic.Bool
 
 	// mutex is held for reading during I/O, and for writing to close handle and set it to nil.
 	mutex  sync.RWMutex

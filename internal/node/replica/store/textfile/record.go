@@ -23,6 +23,9 @@ type Location struct {
 	Offset, Length uint32
 }
 
+// IsEmpty reports whether the record at l has no value.
+func (l Location) IsEmpty() bool { return l.Length == checksumBytes }
+
 // Append appends the encoding of l to output.
 func (l Location) Append(output []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(output, uint64(l.File)), uint64(l.Offset)), uint64(l.Length))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,13 +83,16 @@ func Open(filesystem vfs.FS, directory string, fileBytes int64) (*Set, error) {
 	}
 	for _, name := range names {
 		var number Number
-		if _, err := fmt.Sscanf(name, nameFormat, &number); err != nil || name != fmt.Sprintf(nameFormat, number) {
+		finalName, isStaged := strings.CutSuffix(name, stagedSuffix)
+		if _, err := fmt.Sscanf(finalName, nameFormat, &number); err != nil || finalName != fmt.Sprintf(nameFormat, number) {
 			continue
 		}
-		opened, err := openFile(filesystem, s.getPath(number), number)
+		opened, err := openFile(filesystem, filesystem.PathJoin(directory, name), number)
 		if err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
+		opened.path = s.getPath(number)
+		opened.isStaged.Store(isStaged)
 		s.files[number], s.lastNumber = opened, max(s.lastNumber, number)
 	}
 	return s, nil
@@ -146,7 +150,7 @@ func (s *Set) Append(stream Stream, buffer *Buffer) (appended Location, finish f
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if state.active == nil || state.active.size.Load() >= s.fileBytes {
-		if state.active, err = s.addFile(); err != nil {
+		if state.active, err = s.addFile(""); err != nil {
 			return Location{}, nil, err
 		}
 	}
@@ -165,15 +169,18 @@ func (s *Set) Append(stream Stream, buffer *Buffer) (appended Location, finish f
 	return Location{f.number, uint32(offset), uint32(len(buffer.data))}, f.appends.Done, nil
 }
 
-func (s *Set) addFile() (*file, error) {
+// addFile takes stagedSuffix or no suffix.
+func (s *Set) addFile(suffix string) (*file, error) {
 	s.mutex.Lock()
 	s.lastNumber++
 	number := s.lastNumber
 	s.mutex.Unlock()
-	created, err := createFile(s.filesystem, s.getPath(number), number)
+	created, err := createFile(s.filesystem, s.getPath(number)+suffix, number)
 	if err != nil {
 		return nil, err
 	}
+	created.path = s.getPath(number)
+	created.isStaged.Store(suffix != "")
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.files[number] = created
@@ -225,7 +232,7 @@ func (s *Set) StartWriteback() (unsyncedBytes int64, err error) {
 // visitUnsyncedFiles requires syncMutex, and records the first error in syncError.
 func (s *Set) visitUnsyncedFiles(visit func(f *file, handle vfs.File, size int64) error) {
 	for _, f := range s.getFiles() {
-		if size := f.size.Load(); size > f.syncedSize.Load() && s.syncError == nil {
+		if size := f.size.Load(); !f.isStaged.Load() && size > f.syncedSize.Load() && s.syncError == nil {
 			if err := f.useHandle(func(handle vfs.File) error { return visit(f, handle, size) }); err != nil && !errors.Is(err, ErrNoFile) {
 				s.syncError = fmt.Errorf("sync %s: %w", f.path, err)
 			}
@@ -246,12 +253,12 @@ func (f FileInfo) ContainsLocation(location Location) bool {
 	return int64(location.Offset)+int64(location.Length) <= int64(len(fileHeader))+f.RecordBytes
 }
 
-// ListFiles returns the files that are not retired, in no particular order.
+// ListFiles returns the files that are neither retired nor staged, in no particular order.
 func (s *Set) ListFiles() (infos []FileInfo) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for number, f := range s.files {
-		if _, isRetired := s.retired[number]; !isRetired {
+		if _, isRetired := s.retired[number]; !isRetired && !f.isStaged.Load() {
 			infos = append(infos, FileInfo{number, max(0, f.size.Load()-int64(len(fileHeader))), f.createdAt})
 		}
 	}

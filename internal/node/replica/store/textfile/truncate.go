@@ -12,6 +12,9 @@ import (
 // other use of the set. Neither the current index nor the one that would survive a crash may refer to the removed bytes.
 func (s *Set) TruncateFiles(sizes map[Number]int64) (err error) {
 	for _, f := range s.getFiles() {
+		if f.isStaged.Load() {
+			continue
+		}
 		if size, isReferenced := sizes[f.number]; !isReferenced {
 			s.RetireFile(f.number)
 		} else if size < f.size.Load() {
