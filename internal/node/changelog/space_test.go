@@ -55,12 +55,12 @@ func TestSnapshotIsRefusedUnlessItsRestoreFits(t *testing.T) {
 		// Other snapshots leave 12 MiB above half of the reserve.
 		require.NoError(t, host.restoreSpace.ClaimSpace(160<<20, diskspace.Usage.AllowsReplication))
 		sentBytes := 0
-		err := host.GetGroup(1).snapshots.receiveSnapshot(&pb.RaftSnapshotHeader{LeaderTerm: math.MaxUint64}, func() ([]byte, error) {
+		err := host.GetGroup(1).snapshots.receiveSnapshot(&pb.RaftSnapshotHeader{LeaderTerm: math.MaxUint64}, fakeSnapshotStream(func() ([]byte, error) {
 			if sentBytes += snapshotChunkBytes; sentBytes > snapshotBytes {
 				return nil, errLinkDown
 			}
 			return make([]byte, snapshotChunkBytes), nil
-		})
+		}))
 		require.Equal(t, [2]bool{isRefused, !isRefused}, [2]bool{apierror.HasCode(err, apierror.Overloaded), errors.Is(err, errLinkDown)}, err)
 		require.NoError(t, host.restoreSpace.ClaimSpace(11<<20, diskspace.Usage.AllowsReplication), "the transfer has kept its claim")
 	}
@@ -87,7 +87,7 @@ func TestReplicaWithoutSpaceForItsSnapshotIsSuspended(t *testing.T) {
 	c.waitUntil("the node is under its reserve", func() bool { return host.space.getSpaceLevel() == diskspace.LevelUrgent })
 	refuseSnapshot := func(lastIndex uint64) {
 		header := &pb.RaftSnapshotHeader{LeaderTerm: math.MaxUint64, LastIndex: lastIndex}
-		err := full.snapshots.receiveSnapshot(header, func() ([]byte, error) { return make([]byte, snapshotChunkBytes), nil })
+		err := full.snapshots.receiveSnapshot(header, fakeSnapshotStream(func() ([]byte, error) { return make([]byte, snapshotChunkBytes), nil }))
 		require.True(t, apierror.HasCode(err, apierror.Overloaded), err)
 	}
 	refuseSnapshot(full.GetStatus().CommitIndex + 1)

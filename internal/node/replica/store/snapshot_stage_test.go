@@ -8,7 +8,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -209,7 +208,7 @@ func TestRestoreOfAStagedSnapshotIsRepeatedAfterACrashAtAnyWrite(t *testing.T) {
 		filesystem := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if isRecording && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && (strings.Contains(operation.Path, "text") || random.IntN(4) == 0) {
+			if isRecording && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				crashes = append(crashes, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
 			}
 			return nil
