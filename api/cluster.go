@@ -35,8 +35,9 @@ type Partition struct {
 	Replicas []Replica `json:"replicas"`
 	// Readers are the addresses of the read-only replicas of a hot partition. One that is diverged or inconsistent is in Replicas instead.
 	Readers []string `json:"readers,omitempty"`
-	// MoveTarget is the address of a replica that is being created.
-	MoveTarget string `json:"move_target,omitempty"`
+	// MoveTargets are the addresses of the replicas that are being created, and MoveTarget is the first of them.
+	MoveTargets []string `json:"move_targets,omitempty"`
+	MoveTarget  string   `json:"move_target,omitempty"`
 	// Range is the first and the last key. The control group has none.
 	Range string `json:"range,omitempty"`
 	// Healthy means that there is a leader, and that the group has all its replicas and each is healthy.

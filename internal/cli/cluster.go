@@ -73,8 +73,8 @@ func formatGroup(name string, group client.Partition) []string {
 	for _, address := range group.Readers {
 		row = append(row, address+" reader")
 	}
-	if group.MoveTarget != "" {
-		row = append(row, group.MoveTarget+" copying")
+	for _, address := range group.MoveTargets {
+		row = append(row, address+" copying")
 	}
 	return row
 }

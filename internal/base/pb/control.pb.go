@@ -117,9 +117,10 @@ type Placement struct {
 	// The voters. The first is the preferred leader.
 	NodeIds []uint64 `protobuf:"fixed64,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	// Learners that serve reads of a hot partition.
-	ReaderNodeIds []uint64     `protobuf:"fixed64,20,rep,packed,name=reader_node_ids,json=readerNodeIds,proto3" json:"reader_node_ids,omitempty"`
-	Move          *ReplicaMove `protobuf:"bytes,21,opt,name=move,proto3" json:"move,omitempty"`
-	// Replacements of further voters, which follow move in order. The controller drops them once one is not possible.
+	ReaderNodeIds []uint64 `protobuf:"fixed64,20,rep,packed,name=reader_node_ids,json=readerNodeIds,proto3" json:"reader_node_ids,omitempty"`
+	// The running moves, with distinct targets and sources. Before cluster version 3 there is at most one.
+	Moves []*ReplicaMove `protobuf:"bytes,21,rep,name=moves,proto3" json:"moves,omitempty"`
+	// Replacements of further voters, which start once their nodes are free. The controller drops them once one is not possible.
 	QueuedMoves   []*ReplicaMove `protobuf:"bytes,90,rep,name=queued_moves,json=queuedMoves,proto3" json:"queued_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -176,9 +177,9 @@ func (x *Placement) GetReaderNodeIds() []uint64 {
 	return nil
 }
 
-func (x *Placement) GetMove() *ReplicaMove {
+func (x *Placement) GetMoves() []*ReplicaMove {
 	if x != nil {
-		return x.Move
+		return x.Moves
 	}
 	return nil
 }
@@ -4093,12 +4094,12 @@ const file_control_proto_rawDesc = "" +
 	"\vis_draining\x18\x15 \x01(\bR\n" +
 	"isDraining\x12+\n" +
 	"\x11down_milliseconds\x18F \x01(\x04R\x10downMilliseconds\x12%\n" +
-	"\x0edown_timestamp\x18G \x01(\x03R\rdownTimestamp\"\xd5\x01\n" +
+	"\x0edown_timestamp\x18G \x01(\x03R\rdownTimestamp\"\xd7\x01\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\x06R\anodeIds\x12&\n" +
-	"\x0freader_node_ids\x18\x14 \x03(\x06R\rreaderNodeIds\x12-\n" +
-	"\x04move\x18\x15 \x01(\v2\x19.genswitch.v1.ReplicaMoveR\x04move\x12<\n" +
+	"\x0freader_node_ids\x18\x14 \x03(\x06R\rreaderNodeIds\x12/\n" +
+	"\x05moves\x18\x15 \x03(\v2\x19.genswitch.v1.ReplicaMoveR\x05moves\x12<\n" +
 	"\fqueued_moves\x18Z \x03(\v2\x19.genswitch.v1.ReplicaMoveR\vqueuedMoves\"v\n" +
 	"\vReplicaMove\x12$\n" +
 	"\x0etarget_node_id\x18\x01 \x01(\x06R\ftargetNodeId\x12$\n" +
@@ -4592,7 +4593,7 @@ var file_control_proto_goTypes = []any{
 	(*RevokeTokenResponse)(nil),          // 105: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
-	2,   // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
+	2,   // 0: genswitch.v1.Placement.moves:type_name -> genswitch.v1.ReplicaMove
 	2,   // 1: genswitch.v1.Placement.queued_moves:type_name -> genswitch.v1.ReplicaMove
 	61,  // 2: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
 	1,   // 3: genswitch.v1.PartitionInfo.placement:type_name -> genswitch.v1.Placement

@@ -49,7 +49,6 @@ func (m *Placement) CloneVT() *Placement {
 	}
 	r := new(Placement)
 	r.Version = m.Version
-	r.Move = m.Move.CloneVT()
 	if rhs := m.NodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -59,6 +58,13 @@ func (m *Placement) CloneVT() *Placement {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ReaderNodeIds = tmpContainer
+	}
+	if rhs := m.Moves; rhs != nil {
+		tmpContainer := make([]*ReplicaMove, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Moves = tmpContainer
 	}
 	if rhs := m.QueuedMoves; rhs != nil {
 		tmpContainer := make([]*ReplicaMove, len(rhs))
@@ -1565,8 +1571,22 @@ func (this *Placement) EqualVT(that *Placement) bool {
 			return false
 		}
 	}
-	if !this.Move.EqualVT(that.Move) {
+	if len(this.Moves) != len(that.Moves) {
 		return false
+	}
+	for i, vx := range this.Moves {
+		vy := that.Moves[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ReplicaMove{}
+			}
+			if q == nil {
+				q = &ReplicaMove{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if len(this.QueuedMoves) != len(that.QueuedMoves) {
 		return false
@@ -3840,17 +3860,19 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xd2
 		}
 	}
-	if m.Move != nil {
-		size, err := m.Move.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.Moves) > 0 {
+		for iNdEx := len(m.Moves) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Moves[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xaa
 	}
 	if len(m.ReaderNodeIds) > 0 {
 		i = protohelpers.EncodePackedFixed64(dAtA, i, m.ReaderNodeIds)
@@ -7656,9 +7678,11 @@ func (m *Placement) SizeVT() (n int) {
 	if len(m.ReaderNodeIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ReaderNodeIds)*8)) + len(m.ReaderNodeIds)*8
 	}
-	if m.Move != nil {
-		l = m.Move.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.Moves) > 0 {
+		for _, e := range m.Moves {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.QueuedMoves) > 0 {
 		for _, e := range m.QueuedMoves {
@@ -9469,7 +9493,7 @@ func (m *Placement) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 21:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Move", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Moves", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9496,10 +9520,8 @@ func (m *Placement) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Move == nil {
-				m.Move = &ReplicaMove{}
-			}
-			if err := m.Move.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+			m.Moves = append(m.Moves, &ReplicaMove{})
+			if err := m.Moves[len(m.Moves)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -2221,8 +2221,10 @@ type GetStatusResponse struct {
 	// How late the node's timers and syncs have recently been.
 	DelayMicroseconds uint64 `protobuf:"varint,90,opt,name=delay_microseconds,json=delayMicroseconds,proto3" json:"delay_microseconds,omitempty"`
 	CoreCount         uint32 `protobuf:"varint,91,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The size of the store's files.
+	StoreBytes    uint64 `protobuf:"varint,95,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2279,6 +2281,13 @@ func (x *GetStatusResponse) GetDelayMicroseconds() uint64 {
 func (x *GetStatusResponse) GetCoreCount() uint32 {
 	if x != nil {
 		return x.CoreCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetStoreBytes() uint64 {
+	if x != nil {
+		return x.StoreBytes
 	}
 	return 0
 }
@@ -2574,13 +2583,15 @@ const file_data_proto_rawDesc = "" +
 	"\rpayload_bytes\x18\x1f \x01(\x04R\fpayloadBytes\x12\"\n" +
 	"\fvacating_org\x18\x87\x01 \x01(\tR\vvacatingOrg\x12+\n" +
 	"\x11largest_org_bytes\x18\x88\x01 \x01(\x04R\x0flargestOrgBytes\x12.\n" +
-	"\x12search_nanoseconds\x18\x89\x01 \x01(\x04R\x11searchNanoseconds\"\xca\x01\n" +
+	"\x12search_nanoseconds\x18\x89\x01 \x01(\x04R\x11searchNanoseconds\"\xeb\x01\n" +
 	"\x11GetStatusResponse\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.genswitch.v1.ReplicaStatusR\breplicas\x12(\n" +
 	"\x10disk_build_bytes\x18\x03 \x01(\x04R\x0ediskBuildBytes\x12-\n" +
 	"\x12delay_microseconds\x18Z \x01(\x04R\x11delayMicroseconds\x12\x1d\n" +
 	"\n" +
-	"core_count\x18[ \x01(\rR\tcoreCountJ\x04\b\x02\x10\x03\"H\n" +
+	"core_count\x18[ \x01(\rR\tcoreCount\x12\x1f\n" +
+	"\vstore_bytes\x18_ \x01(\x04R\n" +
+	"storeBytesJ\x04\b\x02\x10\x03\"H\n" +
 	"\x11GetErasureRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\"1\n" +

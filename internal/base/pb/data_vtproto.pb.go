@@ -639,6 +639,7 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 	r.DiskBuildBytes = m.DiskBuildBytes
 	r.DelayMicroseconds = m.DelayMicroseconds
 	r.CoreCount = m.CoreCount
+	r.StoreBytes = m.StoreBytes
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaStatus, len(rhs))
 		for k, v := range rhs {
@@ -1663,6 +1664,9 @@ func (this *GetStatusResponse) EqualVT(that *GetStatusResponse) bool {
 		return false
 	}
 	if this.CoreCount != that.CoreCount {
+		return false
+	}
+	if this.StoreBytes != that.StoreBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3594,6 +3598,13 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoreBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreBytes))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.CoreCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoreCount))
 		i--
@@ -4468,6 +4479,9 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 	}
 	if m.CoreCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CoreCount))
+	}
+	if m.StoreBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoreBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9286,6 +9300,25 @@ func (m *GetStatusResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreBytes", wireType)
+			}
+			m.StoreBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

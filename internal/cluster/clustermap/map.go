@@ -37,8 +37,8 @@ type Partition struct {
 	Replicas []Node
 	// Readers serve reads like Replicas, but do not vote.
 	Readers []Node
-	// MoveTarget, if not nil, is a new replica that receives no requests yet.
-	MoveTarget *Node
+	// MoveTargets are new replicas that receive no requests yet.
+	MoveTargets []Node
 	// PlacementVersion is the version of the map in which any of these nodes last changed.
 	PlacementVersion uint64
 }
@@ -51,13 +51,8 @@ func (p *Partition) HasReplica(id NodeID) bool {
 // GetServingNodes returns Replicas followed by Readers. The result must not be modified.
 func (p *Partition) GetServingNodes() []Node { return append(slices.Clip(p.Replicas), p.Readers...) }
 
-// GetLearners returns Readers followed by MoveTarget. The result must not be modified.
-func (p *Partition) GetLearners() []Node {
-	if p.MoveTarget == nil {
-		return p.Readers
-	}
-	return append(slices.Clip(p.Readers), *p.MoveTarget)
-}
+// GetLearners returns Readers followed by MoveTargets. The result must not be modified.
+func (p *Partition) GetLearners() []Node { return append(slices.Clip(p.Readers), p.MoveTargets...) }
 
 // Map is one committed version of the cluster's state. It is immutable, with all that it refers to.
 type Map struct {
@@ -132,19 +127,19 @@ func (m *Map) addGroup(id keyspace.PartitionID, placement *pb.Placement) (*Parti
 	}
 	voterCount, servingCount := len(placement.NodeIds), len(placement.NodeIds)+len(placement.ReaderNodeIds)
 	group := &Partition{ID: id, PlacementVersion: placement.Version, Replicas: slices.Clip(nodes[:voterCount]), Readers: slices.Clip(nodes[voterCount:servingCount])}
-	if placement.Move != nil {
-		group.MoveTarget = &nodes[servingCount]
+	if len(placement.Moves) > 0 {
+		group.MoveTargets = nodes[servingCount:]
 	}
 	m.groupsByID[id] = group
 	return group, nil
 }
 
-// ListPlacedNodes returns the voters, the readers and the target of the move, in that order. The result
+// ListPlacedNodes returns the voters, the readers and the targets of the moves, in that order. The result
 // must not be modified.
 func ListPlacedNodes(placement *pb.Placement) []uint64 {
 	nodeIDs := append(slices.Clip(placement.NodeIds), placement.ReaderNodeIds...)
-	if placement.Move != nil {
-		nodeIDs = append(nodeIDs, placement.Move.TargetNodeId)
+	for _, move := range placement.Moves {
+		nodeIDs = append(nodeIDs, move.TargetNodeId)
 	}
 	return nodeIDs
 }

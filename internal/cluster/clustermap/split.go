@@ -28,19 +28,22 @@ func ApplySplits(encoded *pb.ClusterMap, parentID keyspace.PartitionID, splits [
 		parent.Range = remainder.Encode()
 		encoded.Partitions = slices.Insert(encoded.Partitions, index+1, &pb.PartitionInfo{
 			Id: split.ChildId, Range: split.ChildRange,
-			Placement: &pb.Placement{Version: encoded.Version, NodeIds: slices.Concat(nodeIDs[first:], nodeIDs[:first]), QueuedMoves: listReplacements(parent.Placement)},
+			Placement: &pb.Placement{
+				Version: encoded.Version, NodeIds: slices.Concat(nodeIDs[first:], nodeIDs[:first]),
+				QueuedMoves: listReplacements(slices.Concat(parent.Placement.Moves, parent.Placement.QueuedMoves)),
+			},
 		})
 		addedCount++
 	}
 	return addedCount
 }
 
-// listReplacements returns copies of the running and the queued moves that replace a voter.
-func listReplacements(placement *pb.Placement) (moves []*pb.ReplicaMove) {
-	for _, move := range append([]*pb.ReplicaMove{placement.Move}, placement.QueuedMoves...) {
+// listReplacements returns copies of the moves that replace a voter.
+func listReplacements(moves []*pb.ReplicaMove) (replacements []*pb.ReplicaMove) {
+	for _, move := range moves {
 		if move.GetSourceNodeId() != 0 {
-			moves = append(moves, move.CloneVT())
+			replacements = append(replacements, move.CloneVT())
 		}
 	}
-	return moves
+	return replacements
 }

@@ -120,7 +120,7 @@ func (m *Map) CollectStatus(ctx context.Context, pool *transport.Pool, seeds ...
 		}
 	}
 	for _, group := range m.GetGroups() {
-		if group.MoveTarget != nil {
+		if len(group.MoveTargets) > 0 {
 			status.MoveCount++
 		}
 	}
@@ -171,8 +171,8 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey
 		}
 		status.Readers = append(status.Readers, node.Address)
 	}
-	if group.MoveTarget != nil {
-		status.MoveTarget = group.MoveTarget.Address
+	for _, node := range group.MoveTargets {
+		status.MoveTarget, status.MoveTargets = group.MoveTargets[0].Address, append(status.MoveTargets, node.Address)
 	}
 	status.Healthy = status.Healthy && status.Leader != ""
 	return status

@@ -88,7 +88,7 @@ func TestRedactedReplicaKeepsItsVoteAndContinuesOnlyFromASnapshot(t *testing.T) 
 	values, host := c.appendValues(1, 2, 0), redacted.host
 	c.waitUntil("nodeC has logged the secret", func() bool { return hasSecret(t, host.config.FS, host.config.Directory) })
 	// nodeC refuses snapshots, as on a full disk.
-	for range maxConcurrentSnapshots {
+	for range maxIncomingSnapshots {
 		host.incomingSnapshots <- struct{}{}
 	}
 	c.waitUntil("nodeC is redacted", func() bool { return c.tryRedactState(nodeC) })
@@ -108,7 +108,7 @@ func TestRedactedReplicaKeepsItsVoteAndContinuesOnlyFromASnapshot(t *testing.T) 
 	values = c.requireValues(1, values, nodeA, nodeB)
 	c.stopNode(nodeA)
 	c.network.filterMessage.Store(nil)
-	for range maxConcurrentSnapshots {
+	for range maxIncomingSnapshots {
 		<-host.incomingSnapshots
 	}
 	c.requireValues(1, append(values, c.appendValues(1, 1, 0)...), nodeB, nodeC)

@@ -20,8 +20,8 @@ import (
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
-// maxConcurrentSnapshots applies to each direction of a node.
-const maxConcurrentSnapshots = 4
+// The limits of a node. A leader sends only a part of each snapshot, and all replicas of a group can move at once.
+const maxIncomingSnapshots, maxOutgoingSnapshots = 4, 12
 
 // snapshotTransfers sends and receives the snapshots of a replica.
 type snapshotTransfers struct {
@@ -242,7 +242,7 @@ func (s *snapshotTransfers) receiveSnapshot(header *pb.RaftSnapshotHeader, strea
 	case g.host.incomingSnapshots <- struct{}{}:
 		defer func() { <-g.host.incomingSnapshots }()
 	default:
-		return apierror.New(apierror.Overloaded, "the node is receiving %d snapshots", maxConcurrentSnapshots)
+		return apierror.New(apierror.Overloaded, "the node is receiving %d snapshots", maxIncomingSnapshots)
 	}
 	ctx, cancel := context.WithCancel(g.context)
 	defer cancel()

@@ -90,7 +90,7 @@ func TestLeaderRetainsEntriesAfterDelayedSnapshot(t *testing.T) {
 	c.addLearner(nodeB)
 	leader, learner := c.getHost(nodeA).GetGroup(1), c.getHost(nodeB).GetGroup(1).memberID
 	c.stopNode(nodeB)
-	for range maxConcurrentSnapshots {
+	for range maxOutgoingSnapshots {
 		leader.host.outgoingSnapshots <- struct{}{}
 	}
 	c.appendValues(1, 3, 0)

@@ -115,6 +115,7 @@ func (p *planner) startBestMove(source *plannedNode) bool {
 			p.reorderNodes(voter, next.target)
 		}
 	}
+	p.startQueuedMoves(group)
 	return true
 }
 

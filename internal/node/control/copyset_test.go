@@ -49,7 +49,7 @@ func TestQueuedMovesGiveWayToARepair(t *testing.T) {
 	for name, chooseLostNode := range map[string]func(*pb.Placement) uint64{
 		"a queued source":  func(placement *pb.Placement) uint64 { return placement.QueuedMoves[1].SourceNodeId },
 		"a queued target":  func(placement *pb.Placement) uint64 { return placement.QueuedMoves[0].TargetNodeId },
-		"the first target": func(placement *pb.Placement) uint64 { return placement.Move.TargetNodeId },
+		"the first target": func(placement *pb.Placement) uint64 { return placement.Moves[0].TargetNodeId },
 	} {
 		model := newPlannerModel(t, 6, 0, Layout{})
 		model.addNodes(3)

@@ -18,7 +18,7 @@ func TestDeadNodesThatShareAGroupAreReplacedInTurn(t *testing.T) {
 	model.isCopyStalled = true
 	require.Positive(t, model.runUntilStable())
 	for _, placement := range getPlacements(model.m) {
-		require.NotEqual(t, secondID, placement.Move.GetSourceNodeId())
+		require.NotEqual(t, secondID, getFirstMove(placement).GetSourceNodeId())
 	}
 	model.isCopyStalled = false
 	model.runUntilStable()

@@ -108,7 +108,8 @@ func (c *controller) checkDiskSpace(ctx context.Context, creation *pb.CreateGene
 		if errs[i] != nil && sharing.ListUses(request.Generation)[0].Id == request.Generation.Id {
 			estimate.DiskBytes = sharing.AssumeIndexBytes(estimate.TextBytes)
 		}
-		if estimate.DiskBytes > estimate.AvailableDiskBytes {
+		// The planner removes the readers whose space a build needs.
+		if estimate.DiskBytes > estimate.AvailableDiskBytes+statuses.sumReaderBytes(estimate.Address) {
 			return apierror.New(apierror.InsufficientDisk, "node %s needs about %d bytes for the generation, but has %d available for builds",
 				estimate.Address, estimate.DiskBytes, estimate.AvailableDiskBytes)
 		}

@@ -18,10 +18,24 @@ import (
 
 const modelDocumentBytes = 6700
 
-// modelOrg is an organization of a growthModel. loadedBefore is the size of the larger ones.
+// Rates are in bytes of text a second, as on the virtual machines of the profile "large".
+const (
+	// A concurrent load offers a mean node modelMeanLoadRate, and a node takes at most modelMaxLoadRate.
+	modelMeanLoadRate, modelMaxLoadRate, modelSequentialRate = 56e6, 110e6, 300e6
+	// A node receives, and sends, copies at these rates. A move takes modelMoveSeconds besides.
+	modelBusyCopyRate, modelIdleCopyRate, modelMoveSeconds = 130e6, 200e6, 1
+)
+
+// modelOrg is an organization of a growthModel. The largest has rank 0.
 type modelOrg struct {
-	keys                            keyspace.Range
-	bytes, finalBytes, loadedBefore float64
+	keys              keyspace.Range
+	rank              int
+	bytes, finalBytes float64
+}
+
+type modelReplica struct {
+	groupID uint32
+	nodeID  uint64
 }
 
 // growthModel loads organizations with Zipf sizes into a default cluster, under the real split policy and planner.
@@ -30,19 +44,27 @@ type growthModel struct {
 	// orgs are in key order.
 	orgs       []modelOrg
 	totalBytes float64
-	// settleRatio is the time from the end of the load until the last move, over the duration of the load.
-	settleRatio float64
+	policy     splitPolicy
+	// Each round of the model takes roundDuration.
+	roundDuration, elapsed, loadDuration time.Duration
+	// copies has the bytes that each running move has yet to copy. departures has each replica that a move has removed.
+	copies     map[modelReplica]float64
+	departures map[modelReplica]bool
+	// isExchanging has the groups whose voters changed in the last round.
+	isExchanging              map[uint32]bool
+	movedBytes, peakNodeBytes float64
+	returnCount               int
 }
 
 func newGrowthModel(t testing.TB, nodeCount, zoneCount, orgCount int, totalBytes float64) *growthModel {
-	model := &growthModel{plannerModel: newPlannerModel(t, nodeCount, zoneCount, Layout{}), totalBytes: totalBytes}
-	var harmonicSum, loadedBefore float64
+	model := &growthModel{plannerModel: newPlannerModel(t, nodeCount, zoneCount, Layout{}), totalBytes: totalBytes, policy: splitPolicy{}}
+	var harmonicSum float64
 	for rank := range orgCount {
 		harmonicSum += 1 / float64(rank+1)
 	}
 	for rank := range orgCount {
-		org := modelOrg{keys: keyspace.GetOrgRange(fmt.Sprintf("org-%05d", rank)), finalBytes: totalBytes / harmonicSum / float64(rank+1), loadedBefore: loadedBefore}
-		model.orgs, loadedBefore = append(model.orgs, org), loadedBefore+org.finalBytes
+		org := modelOrg{keys: keyspace.GetOrgRange(fmt.Sprintf("org-%05d", rank)), finalBytes: totalBytes / harmonicSum / float64(rank+1), rank: rank}
+		model.orgs = append(model.orgs, org)
 	}
 	slices.SortFunc(model.orgs, func(a, b modelOrg) int { return a.keys.First.Compare(b.keys.First) })
 	return model
@@ -107,36 +129,124 @@ func (model *growthModel) runSplitRound() bool {
 			nodes[node.ID].Replicas = append(nodes[node.ID].Replicas, replica)
 		}
 	}
-	requests := splitPolicy{}.planSplits(&survey{clustermap.NewSurvey(nodes), current}, time.Now())
+	requests := model.policy.planSplits(&survey{clustermap.NewSurvey(nodes), current}, time.Unix(0, 0).Add(model.elapsed))
 	for _, request := range requests {
 		keys := keyspace.DecodeRange(request.ExpectedRange)
 		keys.First = model.chooseFirstKey(keys, float64(model.textBytes[request.PartitionId]))
 		split := &pb.Split{ChildId: getLastPartitionID(model.m) + 1, ChildRange: keys.Encode()}
 		require.Equal(model.t, 1, clustermap.ApplySplits(model.m, keyspace.PartitionID(request.PartitionId), []*pb.Split{split}))
+		model.textBytes[split.ChildId] = 0
+		for _, org := range model.findOrgs(keys) {
+			model.textBytes[split.ChildId] += uint64(org.getBytesWithin(keys))
+		}
+		model.textBytes[request.PartitionId] -= min(model.textBytes[request.PartitionId], model.textBytes[split.ChildId])
 	}
 	return len(requests) > 0
 }
 
-// loadCorpus runs one placement round for each of stepCount parts of the corpus, and then until the map is stable.
-// A move copies as fast as the mean node grows.
-func (model *growthModel) loadCorpus(stepCount int, isSequential bool) {
-	model.copyBytesPerRound = uint64(defaultReplicaCount * model.totalBytes / float64(len(model.m.Nodes)*stepCount))
-	for step := range stepCount {
-		share := float64(step+1) / float64(stepCount)
-		for i := range model.orgs {
-			org := &model.orgs[i]
-			if org.bytes = share * org.finalBytes; isSequential {
-				org.bytes = min(max(share*model.totalBytes-org.loadedBefore, 0), org.finalBytes)
+// loadRound adds what the nodes can take in one round, and reports whether all is loaded. A concurrent load offers each organization
+// at the rate that ends it after loadSeconds, or with what it is behind. A sequential one offers the largest that is incomplete.
+func (model *growthModel) loadRound(isSequential bool) (isLoaded bool) {
+	current, seconds := model.decodeMap(), model.roundDuration.Seconds()
+	loadSeconds := model.totalBytes * defaultReplicaCount / float64(len(current.Nodes)) / modelMeanLoadRate
+	offers, nodeOffers, budget := make([]float64, len(model.orgs)), map[clustermap.NodeID]float64{}, modelSequentialRate*seconds
+	order := make([]int, len(model.orgs))
+	for i, org := range model.orgs {
+		order[org.rank] = i
+	}
+	visitNodes := func(org modelOrg, visit func(id clustermap.NodeID, share float64)) {
+		org.bytes = 1
+		for _, partition := range current.FindPartitions(org.keys) {
+			for _, node := range slices.Concat(partition.Replicas, partition.GetLearners()) {
+				visit(node.ID, org.getBytesWithin(partition.Range))
 			}
 		}
-		for hasSplit := true; hasSplit; {
-			hasSplit = model.runSplitRound()
-		}
-		model.runRound()
 	}
-	loadedVersion := model.m.Version
-	model.runUntilStable()
-	model.settleRatio = float64(model.m.Version-loadedVersion) / float64(stepCount)
+	for _, i := range order {
+		org := model.orgs[i]
+		if offers[i] = min(org.finalBytes-org.bytes, budget); isSequential {
+			budget -= offers[i]
+		} else {
+			offers[i] = min(org.finalBytes*min(1, model.elapsed.Seconds()/loadSeconds)-org.bytes, 1.3*org.finalBytes*seconds/loadSeconds)
+		}
+		if offers[i] > 0 {
+			visitNodes(org, func(id clustermap.NodeID, share float64) { nodeOffers[id] += share * offers[i] })
+		}
+	}
+	isLoaded = true
+	for i := range model.orgs {
+		org, accepted := &model.orgs[i], offers[i]
+		if accepted > 0 {
+			visitNodes(*org, func(id clustermap.NodeID, _ float64) {
+				accepted = min(accepted, offers[i]*modelMaxLoadRate*seconds/nodeOffers[id])
+			})
+		}
+		org.bytes += accepted
+		isLoaded = isLoaded && org.bytes >= org.finalBytes-1
+	}
+	return isLoaded
+}
+
+// copyRound advances the running moves. previousBytes has the sizes of the partitions before the round.
+func (model *growthModel) copyRound(previousBytes map[uint32]uint64, isLoading bool) {
+	receivedCounts, sentCounts, nodeBytes, copies := map[uint64]float64{}, map[uint64]float64{}, map[uint64]float64{}, map[modelReplica]float64{}
+	rate := map[bool]float64{true: modelBusyCopyRate, false: modelIdleCopyRate}[isLoading]
+	for _, partition := range model.m.Partitions {
+		for _, move := range partition.Placement.Moves {
+			receivedCounts[move.TargetNodeId]++
+			for _, id := range partition.Placement.NodeIds {
+				sentCounts[id]++
+			}
+		}
+	}
+	for _, partition := range model.m.Partitions {
+		textBytes, sourceShare := float64(model.textBytes[partition.Id]), 0.0
+		for _, id := range partition.Placement.NodeIds {
+			sourceShare, nodeBytes[id] = sourceShare+1/max(sentCounts[id], 1), nodeBytes[id]+textBytes
+		}
+		for _, move := range partition.Placement.Moves {
+			key := modelReplica{partition.Id, move.TargetNodeId}
+			remainingBytes, isRunning := model.copies[key]
+			if !isRunning {
+				remainingBytes, model.movedBytes = textBytes+modelMoveSeconds*rate, model.movedBytes+textBytes
+				model.returnCount += convertToRank(model.departures[key])
+				model.departures[modelReplica{partition.Id, move.SourceNodeId}] = true
+			} else if remainingBytes > 0 {
+				remainingBytes += max(0, textBytes-float64(previousBytes[partition.Id])) - rate*model.roundDuration.Seconds()*min(1/receivedCounts[key.nodeID], sourceShare)
+			}
+			copies[key], nodeBytes[key.nodeID] = remainingBytes, nodeBytes[key.nodeID]+textBytes-min(max(remainingBytes, 0), textBytes)
+		}
+	}
+	model.copies, model.peakNodeBytes = copies, max(model.peakNodeBytes, slices.Max(slices.Collect(maps.Values(nodeBytes))))
+}
+
+// loadCorpus runs rounds of roundDuration until the corpus is loaded and the map is stable.
+func (model *growthModel) loadCorpus(roundDuration time.Duration, isSequential bool) {
+	model.roundDuration, model.departures = roundDuration, map[modelReplica]bool{}
+	model.isCopied = func(groupID uint32, targetID uint64) bool {
+		remainingBytes, isRunning := model.copies[modelReplica{groupID, targetID}]
+		return groupID == 0 || isRunning && remainingBytes <= 0
+	}
+	model.hasExchange = func(groupID uint32) bool { return model.isExchanging[groupID] }
+	defer func() { model.isCopied, model.hasExchange = nil, nil }()
+	for isChanging := true; isChanging; {
+		model.elapsed += roundDuration
+		isLoading, previousBytes := model.loadDuration == 0, maps.Clone(model.textBytes)
+		if isLoading && model.loadRound(isSequential) {
+			model.loadDuration = model.elapsed
+		}
+		hasSplit := model.runSplitRound()
+		model.copyRound(previousBytes, isLoading)
+		before := model.m
+		isChanging = model.runRound() || hasSplit || isLoading || len(model.isExchanging) > 0
+		model.isExchanging = map[uint32]bool{}
+		for i, partition := range model.m.Partitions {
+			if roundDuration <= time.Second && slices.ContainsFunc(partition.Placement.NodeIds, func(id uint64) bool { return !slices.Contains(before.Partitions[i].Placement.NodeIds, id) }) {
+				model.isExchanging[partition.Id] = true
+			}
+		}
+		require.Less(model.t, model.elapsed, 100*time.Hour, "the map is not stable")
+	}
 }
 
 // growthFigures describe a loaded cluster. Organizations send queries in proportion to their size.
@@ -151,7 +261,7 @@ type growthFigures struct {
 func (model *growthModel) computeFigures() (figures growthFigures) {
 	replicaBytes, current := defaultReplicaCount*model.totalBytes, model.decodeMap()
 	_, greatest := model.getByteSpread()
-	figures.movedShare, figures.heaviestRatio = float64(model.movedBytes)/replicaBytes, float64(greatest*len(model.m.Nodes))/replicaBytes
+	figures.movedShare, figures.heaviestRatio = model.movedBytes/replicaBytes, float64(greatest*len(model.m.Nodes))/replicaBytes
 	searchedBytes, totalSearchedBytes := map[clustermap.NodeID]float64{}, 0.0
 	for _, org := range model.orgs {
 		totalSearchedBytes += defaultReplicaCount * org.bytes * org.bytes
@@ -174,7 +284,7 @@ func (model *growthModel) computeFigures() (figures growthFigures) {
 
 func TestUnknownCorpusEndsBalancedInFewCopysets(t *testing.T) {
 	model := newGrowthModel(t, 24, 3, 550, 84e9)
-	model.loadCorpus(100, false)
+	model.loadCorpus(time.Second, false)
 	figures := model.computeFigures()
 	require.Less(t, figures.heaviestRatio, 1.05)
 	require.Less(t, figures.busiestRatio, 1.7)
@@ -184,7 +294,7 @@ func TestUnknownCorpusEndsBalancedInFewCopysets(t *testing.T) {
 
 	// Here many partitions split while they move.
 	model = newGrowthModel(t, 24, 3, 550, 84e9)
-	model.loadCorpus(100, true)
+	model.loadCorpus(time.Second, true)
 	figures = model.computeFigures()
 	require.Less(t, figures.heaviestRatio, 1.05)
 	require.Less(t, figures.partitionsPerQuery, 2.0)
@@ -193,14 +303,14 @@ func TestUnknownCorpusEndsBalancedInFewCopysets(t *testing.T) {
 
 func TestNodesOfTheLargestOrganizationTakeTheirShareOfData(t *testing.T) {
 	model := newGrowthModel(t, 100, 0, 40_000, 6e12)
-	model.loadCorpus(20, false)
+	model.loadCorpus(time.Minute, false)
 	require.Less(t, model.computeFigures().heaviestRatio, 1.1)
 }
 
 func TestPartitionsOfAnOrganizationGrowWithItsSquareRoot(t *testing.T) {
 	for orgBytes, expectedCount := range map[float64]int{1.5e9: 1, 5e9: 3, 41e9: 8, 150e9: 16, 500e9: 32} {
 		model := newGrowthModel(t, 100, 0, 1, orgBytes)
-		model.loadCorpus(20, true)
+		model.loadCorpus(time.Duration(orgBytes/200), true)
 		require.Len(t, model.decodeMap().FindPartitions(model.orgs[0].keys), expectedCount, "orgBytes=%g", orgBytes)
 	}
 }
@@ -214,13 +324,16 @@ func BenchmarkGrowth(b *testing.B) {
 			b.Run(fmt.Sprintf("nodes=%d,gigabytes=%.0f,sequential=%t", size.nodeCount, size.totalBytes/1e9, isSequential), func(b *testing.B) {
 				var model *growthModel
 				for b.Loop() {
-					model = newGrowthModel(b, size.nodeCount, 0, size.orgCount, size.totalBytes)
-					model.loadCorpus(200, isSequential)
+					model = newGrowthModel(b, size.nodeCount, 3, size.orgCount, size.totalBytes)
+					model.loadCorpus(time.Second*time.Duration(1+size.totalBytes/4e11), isSequential)
 				}
 				figures := model.computeFigures()
 				for unit, value := range map[string]float64{
-					"partitions": float64(len(model.m.Partitions)), "moved": figures.movedShare, "heaviest/mean": figures.heaviestRatio, "settle/load": model.settleRatio,
-					"partitions/query": figures.partitionsPerQuery, "calls/round": figures.callsPerRound, "peers/node": model.getMeanPeerCount(),
+					"partitions": float64(len(model.m.Partitions)), "moved": figures.movedShare, "heaviest/mean": figures.heaviestRatio,
+					"load-s": model.loadDuration.Seconds(), "settle-s": (model.elapsed - model.loadDuration).Seconds(), "returns": float64(model.returnCount),
+					"peak/mean":              model.peakNodeBytes * float64(size.nodeCount) / defaultReplicaCount / size.totalBytes,
+					"largest-org-partitions": float64(len(model.decodeMap().FindPartitions(keyspace.GetOrgRange("org-00000")))),
+					"partitions/query":       figures.partitionsPerQuery, "calls/round": figures.callsPerRound, "peers/node": model.getMeanPeerCount(),
 					"busiest/mean": figures.busiestRatio,
 				} {
 					b.ReportMetric(value, unit)

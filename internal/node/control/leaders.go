@@ -38,13 +38,13 @@ func (p *planner) balanceLeaders() {
 	noGain := make([]int, 3)
 	for _, group := range p.groups {
 		current := p.nodesByID[group.NodeIds[0]]
-		if !group.isSettled || !current.isLeaving && (group.isControl() || group.Move != nil || len(group.QueuedMoves) > 0) {
+		if !group.isSettled || !current.isLeaving && (group.isControl() || group.hasMoves()) {
 			continue
 		}
 		bestIndex, bestGain := 0, noGain
 		for i, id := range group.NodeIds[1:] {
 			node := p.nodesByID[id]
-			if !node.isAvailable() || id == group.Move.GetSourceNodeId() {
+			if !node.isAvailable() || group.isMoveSource(id) {
 				continue
 			}
 			if gain := computeLeaderGain(group, &current.leaders, &node.leaders); slices.Compare(gain, bestGain) > 0 || current.isLeaving && bestIndex == 0 {

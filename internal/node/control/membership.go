@@ -82,16 +82,16 @@ func removeNodes(next *pb.ClusterMap, lostIDs []uint64) error {
 	}
 	for _, placement := range getPlacements(next) {
 		placement.NodeIds, placement.Version = slices.DeleteFunc(placement.NodeIds, isLost), next.Version
-		placement.ReaderNodeIds, placement.Move = nil, nil
+		placement.ReaderNodeIds, placement.Moves = nil, nil
 	}
 	fillPlacements(next)
 	return nil
 }
 
-// dropLearners removes a node from the readers, and cancels a move that involves it.
+// dropLearners removes a node from the readers, and cancels the moves that involve it.
 func dropLearners(placement *pb.Placement, version, nodeID uint64) {
-	if move := placement.Move; move.GetTargetNodeId() == nodeID || move.GetSourceNodeId() == nodeID {
-		placement.Move, placement.Version = nil, version
+	if isInvolved := func(move *pb.ReplicaMove) bool { return move.TargetNodeId == nodeID || move.SourceNodeId == nodeID }; slices.ContainsFunc(placement.Moves, isInvolved) {
+		placement.Moves, placement.Version = slices.DeleteFunc(placement.Moves, isInvolved), version
 	}
 	if i := slices.Index(placement.ReaderNodeIds, nodeID); i >= 0 {
 		placement.ReaderNodeIds, placement.Version = slices.Delete(placement.ReaderNodeIds, i, i+1), version
@@ -119,7 +119,7 @@ func fillPlacements(next *pb.ClusterMap) {
 					bestID = member.Id
 				}
 			}
-			placement.Move = nil
+			placement.Moves = nil
 			dropLearners(placement, next.Version, bestID)
 			replicaCounts[bestID]++
 			placement.NodeIds, placement.Version = append(placement.NodeIds, bestID), next.Version

@@ -15,7 +15,7 @@ import (
 // newMoveObserver returns a function that observes a move of the control group to node 4, whose leader reports info.
 func newMoveObserver(t *testing.T) (*pb.ClusterMap, func(info *pb.GroupInfo, elapsed time.Duration) *observation) {
 	encoded := buildTestMap(t, 5, Layout{}).Encoded
-	encoded.Control.NodeIds, encoded.Control.Move = []uint64{1, 2, 3}, &pb.ReplicaMove{TargetNodeId: 4, SourceNodeId: 3}
+	encoded.Control.NodeIds, encoded.Control.Moves = []uint64{1, 2, 3}, []*pb.ReplicaMove{{TargetNodeId: 4, SourceNodeId: 3}}
 	var o observer
 	now := time.Now()
 	return encoded, func(info *pb.GroupInfo, elapsed time.Duration) *observation {
@@ -37,7 +37,7 @@ func TestMoveCompletesIfItsTargetAlreadyVotes(t *testing.T) {
 	info := &pb.GroupInfo{Voters: []uint64{1, 2, 4}, Learners: []uint64{3}}
 	observeMove(info, 0)
 	observed := observeMove(info, learnerTimeout).groups[0]
-	require.True(t, observed.isTargetReady && !observed.isMoveStalled, "the observation is %+v", observed)
+	require.True(t, len(observed.readyTargets) == 1 && len(observed.stalledMoveTargets) == 0, "the observation is %+v", observed)
 }
 
 func TestMoveWithoutProgressGetsAnotherTarget(t *testing.T) {
@@ -47,7 +47,7 @@ func TestMoveWithoutProgressGetsAnotherTarget(t *testing.T) {
 		observed := observeMove(&pb.GroupInfo{Voters: []uint64{1, 2, 3}, ProgressingLearners: progressingLearners}, learnerTimeout)
 		m.Version++
 		planPlacement(m, observed)
-		return m.Control.Move.GetTargetNodeId()
+		return getFirstMove(m.Control).GetTargetNodeId()
 	}
 	targets := []uint64{planRound(4), planRound(4), planRound(), planRound(), planRound(), planRound()}
 	require.Equal(t, []uint64{4, 4, 0, 5, 5, 0}, targets)

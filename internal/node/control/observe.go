@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -33,7 +34,7 @@ type observation struct {
 // hasHeldMove reports whether a move waits only for the end of a gate.
 func (o *observation) hasHeldMove() bool {
 	for _, group := range o.groups {
-		if group.isTargetReady {
+		if len(group.readyTargets) > 0 {
 			return o.holdsMoves
 		}
 	}
@@ -50,6 +51,8 @@ type nodeObservation struct {
 	// freeBytes is 0 if the node did not report it. isDiskFull means that it reported 0.
 	freeBytes  uint64
 	isDiskFull bool
+	// indexBytes is what one more generation would take, and remainingBuildBytes what the running builds will.
+	indexBytes, remainingBuildBytes uint64
 }
 
 type groupObservation struct {
@@ -60,52 +63,55 @@ type groupObservation struct {
 	voters []uint64
 	// isSettled means that the leader's voters are those of the placement.
 	isSettled bool
-	// isTargetReady means that the target of the move can answer requests.
-	isTargetReady bool
-	// isMoveStalled means that the leader has reported no progress of the target for learnerTimeout.
-	isMoveStalled bool
+	// readyTargets are the targets of moves that can answer requests.
+	readyTargets []uint64
+	// stalledMoveTargets are those of which the leader has reported no progress for learnerTimeout.
+	stalledMoveTargets []uint64
 	// stalledReaders have been behind the log, without progress, for learnerTimeout.
 	stalledReaders []uint64
 	// stalledTargets are the readers and the targets of moves that stalled recently.
 	stalledTargets []uint64
-	// dataBytes is the result of getDataBytes.
-	textBytes, dataBytes, largestOrgBytes uint64
+	partitionSize
 	// These are from readSample.
 	readLoad, peakReadLoad float64
 }
 
 // groupSample is what the next round needs to know of a group.
 type groupSample struct {
-	commitIndex          uint64
-	reads                readSample
-	move                 moveSample
-	textBytes, dataBytes uint64
-	largestOrgBytes      uint64
+	commitIndex uint64
+	reads       readSample
+	move        moveSample
+	partitionSize
 	// readerProgressTimes holds when each reader was last found current or catching up.
 	readerProgressTimes map[clustermap.NodeID]time.Time
 }
 
 // moveSample follows the progress of a group's moves.
 type moveSample struct {
-	placementVersion uint64
-	progressTime     time.Time
+	// progressTimes holds when each target was last found current or catching up.
+	progressTimes map[clustermap.NodeID]time.Time
 	// stallTimes holds when a move to each node was last found stalled.
 	stallTimes map[uint64]time.Time
 }
 
-// recordProgress reports whether the group's move is stalled. Time without a leader does not count.
-func (s *moveSample) recordProgress(group *clustermap.Partition, leader *pb.GroupInfo, now time.Time) (isStalled bool) {
+// recordProgress returns the stalled targets of the group's moves. Time without a leader does not count.
+func (s *moveSample) recordProgress(group *clustermap.Partition, leader *pb.GroupInfo, now time.Time) (stalled []uint64) {
 	maps.DeleteFunc(s.stallTimes, func(_ uint64, stallTime time.Time) bool { return now.Sub(stallTime) > stalledTargetRetention })
-	target := group.MoveTarget
-	if target == nil || leader == nil || group.PlacementVersion != s.placementVersion ||
-		slices.Contains(slices.Concat(leader.ProgressingLearners, leader.Voters), uint64(target.ID)) {
-		s.placementVersion, s.progressTime = group.PlacementVersion, now
+	previousTimes := s.progressTimes
+	s.progressTimes = map[clustermap.NodeID]time.Time{}
+	for _, target := range group.MoveTargets {
+		progressTime, found := previousTimes[target.ID]
+		if !found || leader == nil || slices.Contains(slices.Concat(leader.ProgressingLearners, leader.Voters), uint64(target.ID)) {
+			progressTime = now
+		}
+		if now.Sub(progressTime) < learnerTimeout {
+			s.progressTimes[target.ID] = progressTime
+		} else {
+			stalled = append(stalled, uint64(target.ID))
+			s.recordStall(target.ID, now)
+		}
 	}
-	if now.Sub(s.progressTime) < learnerTimeout {
-		return false
-	}
-	s.recordStall(target.ID, now)
-	return true
+	return stalled
 }
 
 func (s *moveSample) recordStall(nodeID clustermap.NodeID, now time.Time) {
@@ -168,7 +174,9 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 			continue
 		}
 		status := s.Nodes[node.ID]
+		indexBytes, remainingBuildBytes := estimateBuildBytes(status, m.Configuration)
 		result.nodes[uint64(node.ID)] = nodeObservation{
+			indexBytes: indexBytes, remainingBuildBytes: remainingBuildBytes,
 			isUp: true, isSlow: o.slowness[node.ID].isSlow, isLate: o.slowness[node.ID].lateDuration > 0, coreCount: status.GetCoreCount(),
 			freeBytes: status.GetDiskBuildBytes(), isDiskFull: status != nil && status.DiskBuildBytes == 0,
 		}
@@ -195,27 +203,21 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 			isSettled: leader != nil && group.ClassifyReplica(clustermap.NodeID(leader.LeaderNodeId), leader).IsHealthy(),
 		}
 		sample.move = previous.move
-		observed.isMoveStalled = sample.move.recordProgress(group, leader, now)
+		observed.stalledMoveTargets = sample.move.recordProgress(group, leader, now)
 		observed.stalledReaders = sample.recordReaderProgress(group, leader, descriptions, previous, now)
 		observed.stalledTargets = slices.Collect(maps.Keys(sample.move.stallTimes))
-		replicas := s.getReplicas(group)
-		for _, replica := range replicas {
-			sample.textBytes, sample.dataBytes = max(sample.textBytes, replica.TextBytes), max(sample.dataBytes, getDataBytes(replica))
-			sample.largestOrgBytes = max(sample.largestOrgBytes, replica.LargestOrgBytes)
-		}
-		if len(replicas) == 0 {
-			sample.textBytes, sample.dataBytes = previous.textBytes, previous.dataBytes // A late answer must not look like an empty partition.
-			sample.largestOrgBytes = previous.largestOrgBytes
-		}
+		// A late answer must not look like an empty partition.
+		sample.partitionSize = cmp.Or(s.measurePartition(group), previous.partitionSize)
 		sample.reads.followPeak(previous.reads, sample.textBytes, now.Sub(o.sampleTime))
 		observed.peakReadLoad = sample.reads.peakLoad
-		observed.textBytes, observed.dataBytes, observed.largestOrgBytes = sample.textBytes, sample.dataBytes, sample.largestOrgBytes
-		if target := group.MoveTarget; target != nil && leader != nil {
+		observed.partitionSize = sample.partitionSize
+		for _, target := range group.MoveTargets {
 			// The answers of one round are not simultaneous, so the previous round sets the index to reach.
 			info := descriptions[target.ID][group.ID]
-			observed.isTargetReady = slices.Contains(slices.Concat(leader.Learners, leader.Voters), uint64(target.ID)) && !info.GetUnproven() &&
-				previous.commitIndex > 0 && info.GetAppliedIndex() >= previous.commitIndex &&
-				(group == m.Control || s.canTargetAnswer(group, m.Configuration))
+			if slices.Contains(slices.Concat(leader.GetLearners(), leader.GetVoters()), uint64(target.ID)) && !info.GetUnproven() &&
+				previous.commitIndex > 0 && info.GetAppliedIndex() >= previous.commitIndex && (group == m.Control || s.canTargetAnswer(group, target, m.Configuration)) {
+				observed.readyTargets = append(observed.readyTargets, uint64(target.ID))
+			}
 		}
 		samples[group.ID], result.groups[uint32(group.ID)] = sample, observed
 	}
@@ -225,8 +227,8 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 
 // canTargetAnswer reports whether the target of a move has every generation that queries can name, and
 // is near the slowest voter in every running build.
-func (s *survey) canTargetAnswer(partition *clustermap.Partition, configuration *pb.Configuration) bool {
-	targets := s.findReplicas(partition, []clustermap.Node{*partition.MoveTarget})
+func (s *survey) canTargetAnswer(partition *clustermap.Partition, target clustermap.Node, configuration *pb.Configuration) bool {
+	targets := s.findReplicas(partition, []clustermap.Node{target})
 	if len(targets) == 0 {
 		return false
 	}

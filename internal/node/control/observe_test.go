@@ -26,7 +26,7 @@ func TestTargetOfMoveMustHaveEveryGenerationThatAnswers(t *testing.T) {
 		"behind a finished build":    {&pb.Generation{}, built, buildStatus(95), false},
 		"paused":                     {&pb.Generation{Paused: true}, built, buildStatus(0), true},
 	} {
-		partition := &clustermap.Partition{ID: 1, Replicas: []clustermap.Node{{ID: 1}}, MoveTarget: &clustermap.Node{ID: 2}}
+		partition := &clustermap.Partition{ID: 1, Replicas: []clustermap.Node{{ID: 1}}, MoveTargets: []clustermap.Node{{ID: 2}}}
 		nodes := map[clustermap.NodeID]*pb.GetStatusResponse{}
 		for nodeID, status := range map[clustermap.NodeID]*pb.GenerationStatus{1: test.voter, 2: test.target} {
 			replica := &pb.ReplicaStatus{PartitionId: 1, Range: partition.Range.Encode()}
@@ -36,7 +36,7 @@ func TestTargetOfMoveMustHaveEveryGenerationThatAnswers(t *testing.T) {
 			}
 		}
 		s := &survey{Survey: clustermap.NewSurvey(nodes)}
-		if actual := s.canTargetAnswer(partition, &pb.Configuration{Generations: []*pb.Generation{test.generation}}); actual != test.canAnswer {
+		if actual := s.canTargetAnswer(partition, partition.MoveTargets[0], &pb.Configuration{Generations: []*pb.Generation{test.generation}}); actual != test.canAnswer {
 			t.Errorf("%s: canTargetAnswer is %t, expected %t", name, actual, test.canAnswer)
 		}
 	}

@@ -96,7 +96,7 @@ func hasPlacementWork(m *pb.ClusterMap, observed *observation) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(getPlacements(m), func(placement *pb.Placement) bool { return placement.Move != nil || len(placement.QueuedMoves) > 0 }) ||
+	return slices.ContainsFunc(getPlacements(m), func(placement *pb.Placement) bool { return len(placement.Moves)+len(placement.QueuedMoves) > 0 }) ||
 		slices.ContainsFunc(m.Nodes, (*pb.NodeInfo).GetIsDraining)
 }
 

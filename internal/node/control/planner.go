@@ -9,6 +9,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 // Defaults of pb.PlacementPolicy.
@@ -27,6 +28,8 @@ const (
 	maxObservationGap = 15 * time.Second
 	// diskBytesPerTextByte estimates the disk space of a replica: its snapshot, store and two generations.
 	diskBytesPerTextByte = 2
+	// maxGroupMoveCount lets all voters of a partition move together. More copies would only share the same sources.
+	maxGroupMoveCount = 5
 	// maxCandidateCount bounds the nodes of one zone that are compared as the target of one move.
 	maxCandidateCount = 16
 )
@@ -45,8 +48,10 @@ type planner struct {
 	observed *observation
 	// movesPerNode applies to each direction.
 	movesPerNode int
-	nodes        []*plannedNode
-	nodesByID    map[uint64]*plannedNode
+	// maxGroupMoveCount is the number of moves that one group may run at once.
+	maxGroupMoveCount int
+	nodes             []*plannedNode
+	nodesByID         map[uint64]*plannedNode
 	// groups starts with the control group.
 	groups []*plannedGroup
 	// zones holds the available nodes of each zone, by ascending weight.
@@ -72,7 +77,9 @@ func (p *planner) planSteps() {
 		p.repairGroup(group)
 	}
 	for _, group := range p.groups {
-		p.startQueuedMove(group)
+		if group.isSettled && !p.hasVoterDown(group) {
+			p.startQueuedMoves(group)
+		}
 	}
 	p.balanceReplicas()
 	p.balanceLeaders()
@@ -87,10 +94,12 @@ func balanceFirstMap(first *pb.ClusterMap) {
 	for _, node := range first.Nodes {
 		observed.nodes[node.Id] = nodeObservation{isUp: true, freeBytes: math.MaxUint64}
 	}
-	for id := range uint32(len(first.Partitions) + 1) {
-		observed.groups[id] = groupObservation{placementVersion: FirstMapVersion, hasLeader: true, isSettled: true, isTargetReady: true}
-	}
 	for {
+		for id, placement := range getPlacements(first) {
+			observed.groups[uint32(id)] = groupObservation{
+				placementVersion: FirstMapVersion, hasLeader: true, isSettled: true, readyTargets: clustermap.ListPlacedNodes(placement),
+			}
+		}
 		p := newPlanner(first, observed, math.MaxInt)
 		if p.planSteps(); len(p.events) == 0 {
 			return
@@ -100,8 +109,12 @@ func balanceFirstMap(first *pb.ClusterMap) {
 
 func newPlanner(next *pb.ClusterMap, observed *observation, movesPerNode int) *planner {
 	p := &planner{next: next, observed: observed, movesPerNode: movesPerNode, nodesByID: map[uint64]*plannedNode{}, zoneIndexes: map[string]int{}}
+	if p.maxGroupMoveCount = 1; version.GetVersion(next.Configuration) >= version.Version3 {
+		p.maxGroupMoveCount = maxGroupMoveCount
+	}
 	for _, info := range next.Nodes {
 		node := &plannedNode{NodeInfo: info, nodeObservation: observed.nodes[info.Id], isLeaving: info.IsDraining, orgCounts: map[uint64]int{}, sharedCounts: map[*plannedNode]int{}}
+		node.spareBytes = int64(min(node.freeBytes, math.MaxInt64)) - int64(node.indexBytes)
 		p.nodes, p.nodesByID[info.Id] = append(p.nodes, node), node
 	}
 	p.addGroup(uint32(clustermap.ControlGroupID), next.Control)
@@ -145,7 +158,7 @@ func (p *planner) assignSearchWeights() {
 func (p *planner) addGroup(id uint32, placement *pb.Placement) *plannedGroup {
 	group := &plannedGroup{Placement: placement, groupObservation: p.observed.groups[id], id: id}
 	if group.placementVersion != placement.Version {
-		group.groupObservation = groupObservation{textBytes: group.textBytes, dataBytes: group.dataBytes, largestOrgBytes: group.largestOrgBytes, readLoad: group.readLoad, peakReadLoad: group.peakReadLoad}
+		group.groupObservation = groupObservation{partitionSize: group.partitionSize, readLoad: group.readLoad, peakReadLoad: group.peakReadLoad}
 	}
 	if !group.isControl() {
 		group.weight = max(minPartitionWeight, int(group.dataBytes>>20))
@@ -210,36 +223,37 @@ func (p *planner) isLearnerLost(nodeID uint64) bool {
 	return node.isLeaving || node.isDiskFull || node.downDuration >= learnerTimeout
 }
 
-// advanceMoves completes the moves whose target can answer. The group's leader then exchanges
-// the source for the target.
+// advanceMoves completes the moves whose target can answer. The group's leader then exchanges the source for the target.
+// Routers use only the placed replicas, so it finishes one exchange before the next is placed.
 func (p *planner) advanceMoves() {
 	for _, group := range p.groups {
-		move := group.Move
-		if move == nil {
-			continue
+		mayExchange := group.isSettled || p.hasVoterDown(group) || slices.ContainsFunc(group.NodeIds, p.isDiskFull)
+		for _, move := range slices.Clone(group.Moves) {
+			// The replacement of a dead voter takes over another move, and the others would only compete with it.
+			dead := p.findLeavingVoter(group)
+			needsRepair := dead != nil && !dead.isUp && (move.SourceNodeId == 0 || p.nodesByID[move.SourceNodeId].isUp)
+			if p.isLearnerLost(move.TargetNodeId) || slices.Contains(group.stalledMoveTargets, move.TargetNodeId) || needsRepair && group.isMoveSource(dead.Id) {
+				group.Moves, group.QueuedMoves = slices.DeleteFunc(group.Moves, func(other *pb.ReplicaMove) bool { return other == move }), nil
+				p.recordChange(group, "canceled a move", move.TargetNodeId, move.SourceNodeId)
+				continue
+			}
+			if needsRepair {
+				move.SourceNodeId, move.IsReader = dead.Id, false
+				p.recordChange(group, "redirected a move to replace a node that is down", move.TargetNodeId, dead.Id)
+			}
+			if !slices.Contains(group.readyTargets, move.TargetNodeId) || p.observed.holdsMoves || !move.IsReader && !mayExchange {
+				continue
+			}
+			if i := slices.Index(group.NodeIds, move.SourceNodeId); i >= 0 {
+				group.NodeIds[i] = move.TargetNodeId
+			} else if move.IsReader {
+				group.ReaderNodeIds = append(group.ReaderNodeIds, move.TargetNodeId)
+			} else {
+				group.NodeIds = append(group.NodeIds, move.TargetNodeId)
+			}
+			group.Moves, mayExchange = slices.DeleteFunc(group.Moves, func(other *pb.ReplicaMove) bool { return other == move }), mayExchange && move.IsReader
+			p.recordChange(group, "completed a move", move.TargetNodeId, move.SourceNodeId)
 		}
-		if p.isLearnerLost(move.TargetNodeId) || group.isMoveStalled {
-			group.Move, group.QueuedMoves = nil, nil
-			p.recordChange(group, "canceled a move", move.TargetNodeId, move.SourceNodeId)
-			continue
-		}
-		// A group has one move at a time, so the replacement of a dead voter takes over any other.
-		if dead := p.findLeavingVoter(group); dead != nil && !dead.isUp && (move.SourceNodeId == 0 || p.nodesByID[move.SourceNodeId].isUp) {
-			move.SourceNodeId, move.IsReader = dead.Id, false
-			p.recordChange(group, "redirected a move to replace a node that is down", move.TargetNodeId, dead.Id)
-		}
-		if !group.isTargetReady || p.observed.holdsMoves {
-			continue
-		}
-		if i := slices.Index(group.NodeIds, move.SourceNodeId); i >= 0 {
-			group.NodeIds[i] = move.TargetNodeId
-		} else if move.IsReader {
-			group.ReaderNodeIds = append(group.ReaderNodeIds, move.TargetNodeId)
-		} else {
-			group.NodeIds = append(group.NodeIds, move.TargetNodeId)
-		}
-		group.Move = nil
-		p.recordChange(group, "completed a move", move.TargetNodeId, move.SourceNodeId)
 	}
 }
 
@@ -252,8 +266,8 @@ func (p *planner) measureLoads() {
 			group.addPlannedVoter(p.nodesByID[id])
 		}
 		// A group without a leader copies nothing, so it must not keep others from moving.
-		if group.Move != nil {
-			p.accountForMove(group, p.observed.groups[group.id].hasLeader)
+		for _, move := range group.Moves {
+			p.accountForMove(group, move, p.observed.groups[group.id].hasLeader)
 		}
 		p.accountForQueuedMoves(group)
 	}
@@ -272,10 +286,11 @@ func (p *planner) measureLoads() {
 	p.limits = p.computeLimits()
 }
 
-// accountForMove adds the move of group to the loads of its nodes.
-func (p *planner) accountForMove(group *plannedGroup, isCopying bool) {
-	source, target := p.nodesByID[group.Move.SourceNodeId], p.nodesByID[group.Move.TargetNodeId]
+// accountForMove adds a move of group to the loads of its nodes.
+func (p *planner) accountForMove(group *plannedGroup, move *pb.ReplicaMove, isCopying bool) {
+	source, target := p.nodesByID[move.SourceNodeId], p.nodesByID[move.TargetNodeId]
 	target.freeBytes -= min(target.freeBytes, diskBytesPerTextByte*group.textBytes)
+	target.spareBytes -= int64(group.diskBytes + group.indexBytes)
 	if isCopying {
 		target.incomingCount++
 	}
@@ -284,19 +299,20 @@ func (p *planner) accountForMove(group *plannedGroup, isCopying bool) {
 		source.outgoingCount++
 	}
 	// The target of a move that was queued is a planned voter already.
-	if !group.Move.IsReader && !slices.Contains(group.plannedVoters, target) {
+	if !move.IsReader && !slices.Contains(group.plannedVoters, target) {
 		group.replacePlannedVoter(source, target)
 	}
 }
 
 // startMove adds a learner on target. source may be nil.
 func (p *planner) startMove(group *plannedGroup, source, target *plannedNode, reason string) {
-	group.Move = &pb.ReplicaMove{TargetNodeId: target.Id}
+	move := &pb.ReplicaMove{TargetNodeId: target.Id}
 	if source != nil {
-		group.Move.SourceNodeId = source.Id
+		move.SourceNodeId = source.Id
 	}
-	p.accountForMove(group, true)
-	p.recordChange(group, "started a move "+reason, target.Id, group.Move.SourceNodeId)
+	group.Moves = append(group.Moves, move)
+	p.accountForMove(group, move, true)
+	p.recordChange(group, "started a move "+reason, target.Id, move.SourceNodeId)
 	p.reorderNodes(source, target)
 }
 

@@ -38,9 +38,11 @@ type plannedNode struct {
 	// sharedCounts has, for each peer, the positive number of partitions in which both nodes vote.
 	sharedCounts map[*plannedNode]int
 	// closestPeers caches the result of listClosestPeers.
-	closestPeers                 []*plannedNode
-	leaders                      leaderLoad
-	readLoad                     float64
+	closestPeers []*plannedNode
+	leaders      leaderLoad
+	readLoad     float64
+	// spareBytes is freeBytes, less the incoming replicas and one more generation of every replica.
+	spareBytes                   int64
 	incomingCount, outgoingCount int
 }
 
@@ -95,7 +97,7 @@ type plannedGroup struct {
 	// organization, and a larger organization sends more queries, so this estimates the partition's load. If isCostlyToSearch, it also counts
 	// the queries that the partition's own part of the organization stands for.
 	searchWeight int
-	// plannedVoters are the voters after Move and QueuedMoves.
+	// plannedVoters are the voters after Moves and QueuedMoves.
 	plannedVoters []*plannedNode
 }
 
@@ -104,7 +106,14 @@ func (g *plannedGroup) isControl() bool { return g.id == uint32(clustermap.Contr
 func (g *plannedGroup) isCostlyToSearch() bool { return g.largestOrgBytes >= minCostlyOrgBytes }
 
 func (g *plannedGroup) hasNode(node *plannedNode) bool {
-	return slices.Contains(g.NodeIds, node.Id) || slices.Contains(g.ReaderNodeIds, node.Id) || g.Move.GetTargetNodeId() == node.Id
+	return slices.Contains(g.NodeIds, node.Id) || slices.Contains(g.ReaderNodeIds, node.Id) ||
+		slices.ContainsFunc(g.Moves, func(move *pb.ReplicaMove) bool { return move.TargetNodeId == node.Id })
+}
+
+func (g *plannedGroup) hasMoves() bool { return len(g.Moves)+len(g.QueuedMoves) > 0 }
+
+func (g *plannedGroup) isMoveSource(nodeID uint64) bool {
+	return slices.ContainsFunc(g.Moves, func(move *pb.ReplicaMove) bool { return move.SourceNodeId == nodeID })
 }
 
 func (g *plannedGroup) addPlannedVoter(node *plannedNode) {

@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 // plannerModel runs the planner against a cluster in which a move takes one round by default.
@@ -29,14 +30,19 @@ type plannerModel struct {
 	coreCount            uint32
 	// isCopyStalled keeps the targets of moves from becoming ready.
 	isCopyStalled bool
-	// copyBytesPerRound, if not 0, makes a move last in proportion to its bytes.
-	copyBytesPerRound uint64
-	moveCount         int
-	movedBytes        uint64
+	// isCopied, if set, decides when a target is ready, and hasExchange whether a leader is still exchanging a voter.
+	isCopied    func(groupID uint32, targetID uint64) bool
+	hasExchange func(groupID uint32) bool
+	freeBytes   uint64
+	moveCount   int
+}
+
+func getFirstMove(placement *pb.Placement) *pb.ReplicaMove {
+	return append(slices.Clip(placement.Moves), nil)[0]
 }
 
 func newPlannerModel(t testing.TB, nodeCount, zoneCount int, layout Layout) *plannerModel {
-	model := &plannerModel{t: t, zoneCount: zoneCount, downDurations: map[uint64]time.Duration{}, fullNodes: map[uint64]bool{},
+	model := &plannerModel{t: t, freeBytes: 1 << 50, zoneCount: zoneCount, downDurations: map[uint64]time.Duration{}, fullNodes: map[uint64]bool{},
 		textBytes: map[uint32]uint64{}, largestOrgBytes: map[uint32]uint64{}, readRates: map[uint32]float64{}}
 	var nodes []*pb.NodeInfo
 	for range nodeCount {
@@ -46,6 +52,7 @@ func newPlannerModel(t testing.TB, nodeCount, zoneCount int, layout Layout) *pla
 	if model.m, err = BuildFirstMap(nodes, layout); err != nil {
 		t.Fatal(err)
 	}
+	model.m.Configuration.ClusterVersion = uint32(version.Version3)
 	return model
 }
 
@@ -74,7 +81,7 @@ func (model *plannerModel) buildObservation() *observation {
 		downDuration, isDown := model.downDurations[node.Id]
 		if observed.nodes[node.Id] = (nodeObservation{downDuration: downDuration}); !isDown {
 			observed.nodes[node.Id] = nodeObservation{
-				isUp: true, isSlow: model.slowNodes[node.Id], isLate: model.slowNodes[node.Id], coreCount: model.coreCount, freeBytes: map[bool]uint64{false: 1 << 50}[model.fullNodes[node.Id]], isDiskFull: model.fullNodes[node.Id],
+				isUp: true, isSlow: model.slowNodes[node.Id], isLate: model.slowNodes[node.Id], coreCount: model.coreCount, freeBytes: map[bool]uint64{false: model.freeBytes}[model.fullNodes[node.Id]], isDiskFull: model.fullNodes[node.Id],
 			}
 		}
 	}
@@ -86,12 +93,24 @@ func (model *plannerModel) buildObservation() *observation {
 			}
 		}
 		hasLeader := 2*upCount > len(placement.NodeIds)
-		isCopied := model.copyBytesPerRound == 0 || (model.m.Version+1-placement.Version)*model.copyBytesPerRound >= model.textBytes[id]
-		observed.groups[id] = groupObservation{
-			placementVersion: placement.Version, hasLeader: hasLeader, isSettled: hasLeader, textBytes: model.textBytes[id], dataBytes: model.textBytes[id],
-			readLoad: model.readRates[id] * readCostSeconds, largestOrgBytes: model.largestOrgBytes[id],
-			isTargetReady: hasLeader && isCopied && !model.isCopyStalled && observed.nodes[placement.Move.GetTargetNodeId()].isUp,
+		group := groupObservation{
+			placementVersion: placement.Version, hasLeader: hasLeader, isSettled: hasLeader && (model.hasExchange == nil || !model.hasExchange(id)),
+			readLoad: model.readRates[id] * readCostSeconds, partitionSize: partitionSize{
+				textBytes: model.textBytes[id], dataBytes: model.textBytes[id], largestOrgBytes: model.largestOrgBytes[id],
+				diskBytes: model.textBytes[id], indexBytes: model.textBytes[id] / 2,
+			},
 		}
+		for _, move := range placement.Moves {
+			if hasLeader && !model.isCopyStalled && observed.nodes[move.TargetNodeId].isUp && (model.isCopied == nil || model.isCopied(id, move.TargetNodeId)) {
+				group.readyTargets = append(group.readyTargets, move.TargetNodeId)
+			}
+		}
+		for _, nodeID := range slices.Concat(placement.NodeIds, placement.ReaderNodeIds) {
+			node := observed.nodes[nodeID]
+			node.indexBytes += group.indexBytes
+			observed.nodes[nodeID] = node
+		}
+		observed.groups[id] = group
 	}
 	return observed
 }
@@ -111,19 +130,22 @@ func (model *plannerModel) runRound() bool {
 	}
 	incomingCounts := map[uint64]int{}
 	for i, placement := range getPlacements(model.m) {
-		if before := getPlacement(base, i); len(placement.NodeIds) < min(len(before.NodeIds), int(base.ReplicaCount)) {
+		before := getPlacement(base, i)
+		if len(placement.NodeIds) < min(len(before.NodeIds), int(base.ReplicaCount)) {
 			model.t.Fatalf("group %d shrank from %v to %v", i, before, placement)
-		} else if before.Move == nil && placement.Move != nil {
-			model.moveCount++
-			model.movedBytes += model.textBytes[getGroupID(base, i)]
 		}
-		if target := placement.Move.GetTargetNodeId(); target != 0 && observed.groups[getGroupID(base, i)].hasLeader {
-			if incomingCounts[target]++; incomingCounts[target] > DefaultMovesPerNode {
-				model.t.Fatalf("node %d receives %d replicas at once", target, incomingCounts[target])
+		for _, move := range placement.Moves {
+			if !slices.ContainsFunc(before.Moves, func(other *pb.ReplicaMove) bool { return other.TargetNodeId == move.TargetNodeId }) {
+				model.moveCount++
+			}
+			if observed.groups[getGroupID(base, i)].hasLeader {
+				if incomingCounts[move.TargetNodeId]++; incomingCounts[move.TargetNodeId] > DefaultMovesPerNode {
+					model.t.Fatalf("node %d receives %d replicas at once", move.TargetNodeId, incomingCounts[move.TargetNodeId])
+				}
 			}
 		}
 	}
-	return len(events) > 0 || model.copyBytesPerRound > 0 && len(incomingCounts) > 0
+	return len(events) > 0 || model.isCopied != nil && len(incomingCounts) > 0
 }
 
 func getPlacement(m *pb.ClusterMap, groupIndex int) *pb.Placement {
@@ -288,7 +310,7 @@ func TestSourceStaysUntilTargetIsReadyAndLostTargetIsDropped(t *testing.T) {
 		return len(slices.DeleteFunc(getPlacements(model.m), func(placement *pb.Placement) bool { return !isCounted(placement) }))
 	}
 	isVoting := func(placement *pb.Placement) bool { return slices.Contains(placement.NodeIds, 4) }
-	isMoving := func(placement *pb.Placement) bool { return placement.Move != nil }
+	isMoving := func(placement *pb.Placement) bool { return len(placement.Moves) > 0 }
 	if countPlacements(isVoting) != 0 || countPlacements(isMoving) != DefaultMovesPerNode {
 		t.Fatalf("placements are %v, expected %d moves and no new voter", getPlacements(model.m), DefaultMovesPerNode)
 	}
@@ -303,10 +325,10 @@ func TestMoveInProgressReplacesDeadVoterInstead(t *testing.T) {
 	model.addNodes(1)
 	model.isCopyStalled = true
 	model.runUntilStable()
-	index := slices.IndexFunc(getPlacements(model.m), func(placement *pb.Placement) bool { return placement.Move != nil })
-	deadID := getPlacement(model.m, index).Move.SourceNodeId%3 + 1
+	index := slices.IndexFunc(getPlacements(model.m), func(placement *pb.Placement) bool { return len(placement.Moves) > 0 })
+	deadID := getFirstMove(getPlacement(model.m, index)).SourceNodeId%3 + 1
 	model.downDurations[deadID] = DefaultDeadNodeTimeout
-	if model.runUntilStable(); getPlacement(model.m, index).Move.GetSourceNodeId() != deadID {
+	if model.runUntilStable(); getFirstMove(getPlacement(model.m, index)).GetSourceNodeId() != deadID {
 		t.Errorf("the placement is %v, expected a move from node %d", getPlacement(model.m, index), deadID)
 	}
 }

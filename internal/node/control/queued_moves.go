@@ -18,12 +18,13 @@ func (p *planner) accountForQueuedMoves(group *plannedGroup) {
 	}
 }
 
-func (p *planner) startQueuedMove(group *plannedGroup) {
-	if len(group.QueuedMoves) == 0 || !p.isMovable(group) {
-		return
-	}
-	source, target := p.nodesByID[group.QueuedMoves[0].SourceNodeId], p.nodesByID[group.QueuedMoves[0].TargetNodeId]
-	if max(source.outgoingCount, target.incomingCount) < p.movesPerNode {
+// startQueuedMoves starts the first queued moves, for as long as their nodes are free.
+func (p *planner) startQueuedMoves(group *plannedGroup) {
+	for len(group.QueuedMoves) > 0 && len(group.Moves) < p.maxGroupMoveCount {
+		source, target := p.nodesByID[group.QueuedMoves[0].SourceNodeId], p.nodesByID[group.QueuedMoves[0].TargetNodeId]
+		if max(source.outgoingCount, target.incomingCount) >= p.movesPerNode || !slices.Contains(group.NodeIds, source.Id) || group.hasNode(target) {
+			return
+		}
 		group.QueuedMoves = group.QueuedMoves[1:]
 		p.startMove(group, source, target, "to follow another replica")
 	}

@@ -86,8 +86,10 @@ func (p *planner) listServingNodes(group *plannedGroup) []*plannedNode {
 	for _, id := range group.ReaderNodeIds {
 		nodes = append(nodes, p.nodesByID[id])
 	}
-	if group.Move.GetIsReader() {
-		nodes = append(nodes, p.nodesByID[group.Move.TargetNodeId])
+	for _, move := range group.Moves {
+		if move.IsReader {
+			nodes = append(nodes, p.nodesByID[move.TargetNodeId])
+		}
 	}
 	return slices.DeleteFunc(nodes, func(node *plannedNode) bool { return !node.isUp })
 }
@@ -108,37 +110,49 @@ func (p *planner) getHotLoad(nodes []*plannedNode) float64 {
 	return cmp.Or(float64(p.next.PlacementPolicy.GetHotReadsPerSecond()), defaultRate) * readCostSeconds
 }
 
-// adjustReaders gives the partitions of hot nodes one more reader, the busiest first. It takes one away if that is lost or slow, or once
-// the other nodes, or the partition's share of them, would be under half of the threshold, and no recent peak has needed it.
+// adjustReaders gives the partitions of hot nodes one more reader in turn, the busiest first, until none needs another.
 func (p *planner) adjustReaders() {
 	groups := slices.DeleteFunc(slices.Clone(p.groups[1:]), func(group *plannedGroup) bool {
 		p.addReadLoad(group, 1)
 		return len(group.ReaderNodeIds) == 0 && group.readLoad <= 0
 	})
-	slices.SortStableFunc(groups, func(a, b *plannedGroup) int {
-		return cmp.Compare(b.readLoad*float64(len(a.NodeIds)+len(a.ReaderNodeIds)), a.readLoad*float64(len(b.NodeIds)+len(b.ReaderNodeIds)))
+	groups = slices.DeleteFunc(groups, func(group *plannedGroup) bool {
+		return p.tryRemoveReader(group) || group.readLoad <= 0 || !group.isSettled ||
+			slices.ContainsFunc(group.Moves, func(move *pb.ReplicaMove) bool { return !move.IsReader })
 	})
 	clusterLoad, clusterCoreCount := sumReadLoads(slices.Concat(p.zones...))
-	for _, group := range groups {
-		readers, nodes := group.ReaderNodeIds, p.listServingNodes(group)
-		servingCount, hotLoad := float64(len(nodes)), p.getHotLoad(nodes)
-		load, coreCount := sumReadLoads(nodes)
-		otherCoreLoad := (clusterLoad - load) / max(clusterCoreCount-coreCount, 1)
-		isUnusable := func(id uint64) bool {
-			return p.isLearnerLost(id) || p.nodesByID[id].isSlow || slices.Contains(group.stalledReaders, id)
-		}
-		switch i := slices.IndexFunc(readers, isUnusable); {
-		case i >= 0:
-			p.removeReader(group, readers[i])
-		case group.readLoad < 0:
-		case len(readers) > 0 && group.peakReadLoad < (servingCount-1)*hotLoad &&
-			min(p.sumLoadsWithoutLastReader(group, nodes), group.readLoad/minLoadShare) < (servingCount-1)*hotLoad/2:
-			p.removeReader(group, readers[len(readers)-1])
-		case len(readers) < maxReaderCount && group.isSettled && group.Move == nil &&
-			load > max(servingCount*hotLoad, maxLoadRatio*coreCount*otherCoreLoad) && group.readLoad > minLoadShare*load:
-			p.addReader(group, load/coreCount, coreCount)
-		}
+	for len(groups) > 0 {
+		slices.SortStableFunc(groups, func(a, b *plannedGroup) int {
+			return cmp.Compare(b.readLoad*float64(len(clustermap.ListPlacedNodes(a.Placement))), a.readLoad*float64(len(clustermap.ListPlacedNodes(b.Placement))))
+		})
+		groups = slices.DeleteFunc(groups, func(group *plannedGroup) bool {
+			nodes := p.listServingNodes(group)
+			load, coreCount := sumReadLoads(nodes)
+			otherCoreLoad := (clusterLoad - load) / max(clusterCoreCount-coreCount, 1)
+			needsReader := load > max(float64(len(nodes))*p.getHotLoad(nodes), maxLoadRatio*coreCount*otherCoreLoad) && group.readLoad > minLoadShare*load
+			return !needsReader || len(group.ReaderNodeIds)+len(group.Moves) >= maxReaderCount || len(group.Moves) >= p.maxGroupMoveCount ||
+				!p.tryAddReader(group, load/coreCount, coreCount)
+		})
 	}
+}
+
+// tryRemoveReader takes a reader away if that is lost or slow, or holds disk space that a build needs. It also does so once the other
+// nodes, or the partition's share of them, would be under half of the threshold, and no recent peak has needed it.
+func (p *planner) tryRemoveReader(group *plannedGroup) bool {
+	readers, nodes := group.ReaderNodeIds, p.listServingNodes(group)
+	otherCount, hotLoad := float64(len(nodes)-1), p.getHotLoad(nodes)
+	index := slices.IndexFunc(readers, func(id uint64) bool {
+		observed := p.observed.nodes[id]
+		return p.isLearnerLost(id) || observed.isSlow || observed.remainingBuildBytes > observed.freeBytes || slices.Contains(group.stalledReaders, id)
+	})
+	if index < 0 && len(readers) > 0 && group.readLoad >= 0 && group.peakReadLoad < otherCount*hotLoad &&
+		min(p.sumLoadsWithoutLastReader(group, nodes), group.readLoad/minLoadShare) < otherCount*hotLoad/2 {
+		index = len(readers) - 1
+	}
+	if index >= 0 {
+		p.removeReader(group, readers[index])
+	}
+	return index >= 0
 }
 
 // sumLoadsWithoutLastReader returns the load that the group's other nodes would have.
@@ -150,24 +164,26 @@ func (p *planner) sumLoadsWithoutLastReader(group *plannedGroup, nodes []*planne
 	return load
 }
 
-// addReader chooses the least loaded node, unless its share of group would put it above coreLoad, the load on each of the coreCount cores
-// that serve group. A reader would then only add a copy and its indexing.
-func (p *planner) addReader(group *plannedGroup, coreLoad, coreCount float64) {
+// tryAddReader chooses the least loaded node that keeps the disk space for its next build, unless its share of group would put it above
+// coreLoad, the load on each of the coreCount cores that serve group. A reader would then only add a copy and its indexing.
+func (p *planner) tryAddReader(group *plannedGroup, coreLoad, coreCount float64) bool {
 	var target *plannedNode
 	for _, node := range p.nodes {
-		if node.isAvailable() && !node.isLate && node.incomingCount < p.movesPerNode && node.canReceive(group) &&
-			(target == nil || node.getCoreLoad() < target.getCoreLoad()) {
+		hasSpace := node.spareBytes > int64(group.diskBytes+group.indexBytes) && node.canReceive(group)
+		if node.isAvailable() && !node.isLate && node.incomingCount < p.movesPerNode && hasSpace && (target == nil || node.getCoreLoad() < target.getCoreLoad()) {
 			target = node
 		}
 	}
 	if target == nil || target.getCoreLoad()+group.readLoad/(coreCount+target.getCoreCount()) >= coreLoad {
-		return
+		return false
 	}
+	move := &pb.ReplicaMove{TargetNodeId: target.Id, IsReader: true}
 	p.addReadLoad(group, -1)
-	group.Move = &pb.ReplicaMove{TargetNodeId: target.Id, IsReader: true}
+	group.Moves = append(group.Moves, move)
 	p.addReadLoad(group, 1)
-	p.accountForMove(group, true)
+	p.accountForMove(group, move, true)
 	p.recordChange(group, "started a move to add a reader", target.Id, 0)
+	return true
 }
 
 func (p *planner) removeReader(group *plannedGroup, nodeID uint64) {

@@ -86,7 +86,7 @@ func (model *growthModel) applySearchLoad(meanLoad float64) (busiestRatio float6
 func TestReadersEvenOutAZipfLoad(t *testing.T) {
 	model := newGrowthModel(t, 100, 3, 2200, 338e9)
 	model.coreCount = 8
-	model.loadCorpus(30, false)
+	model.loadCorpus(5*time.Second, false)
 	idleRatio, readerCount := model.applySearchLoad(0.1)
 	require.Zero(t, readerCount)
 	require.Greater(t, idleRatio, 1.9)

@@ -20,7 +20,7 @@ func (p *planner) getVoterCount(group *plannedGroup) int {
 
 // isMovable reports whether the group can afford a step that is not a repair.
 func (p *planner) isMovable(group *plannedGroup) bool {
-	return group.isSettled && group.Move == nil && !p.hasVoterDown(group)
+	return group.isSettled && len(group.Moves) == 0 && !p.hasVoterDown(group)
 }
 
 func (p *planner) hasVoterDown(group *plannedGroup) bool {
@@ -39,7 +39,7 @@ func (p *planner) findLeavingVoter(group *plannedGroup) (leaving *plannedNode) {
 
 // repairGroup takes one step toward the right number of voters, on nodes that stay, in distinct zones.
 func (p *planner) repairGroup(group *plannedGroup) {
-	if !group.hasLeader || group.Move != nil || len(group.QueuedMoves) > 0 || p.tryRestoreVoter(group) {
+	if !group.hasLeader || group.hasMoves() || p.tryRestoreVoter(group) {
 		return
 	}
 	leaving := p.findLeavingVoter(group)

@@ -18,6 +18,6 @@ func TestUnsettledGroupLeavesFullDiskOnlyIfThatNodeIsNoVoterYet(t *testing.T) {
 		group.isSettled, group.voters = false, slices.Clone(partition.Placement.NodeIds[:voterCount])
 		observed.groups[partition.Id] = group
 		planPlacement(model.m, observed)
-		require.Equal(t, expectsMove, partition.Placement.Move.GetSourceNodeId() == fullNodeID, "voterCount=%d", voterCount)
+		require.Equal(t, expectsMove, getFirstMove(partition.Placement).GetSourceNodeId() == fullNodeID, "voterCount=%d", voterCount)
 	}
 }

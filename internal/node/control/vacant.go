@@ -15,7 +15,7 @@ import (
 func (s *survey) findVacantPartitions() map[string][]*clustermap.Partition {
 	byOrg := map[string][]*clustermap.Partition{}
 	for _, partition := range s.clusterMap.Partitions {
-		if !partition.Range.IsInsideOrg() || partition.MoveTarget != nil {
+		if !partition.Range.IsInsideOrg() || len(partition.MoveTargets) > 0 {
 			continue
 		}
 		nodes := partition.GetServingNodes()

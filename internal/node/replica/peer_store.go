@@ -92,9 +92,9 @@ func (c *Config) fetchTextOfPartition(partition *clustermap.Partition, encodedKe
 
 // listTextHolders returns the other nodes that may have a text of partition. A node whose address a new replica has taken has lost its disk.
 func (c *Config) listTextHolders(partition *clustermap.Partition) []clustermap.Node {
-	target := partition.MoveTarget
 	return slices.DeleteFunc(slices.Concat(partition.Replicas, partition.GetLearners()), func(node clustermap.Node) bool {
-		return changelog.NodeID(node.ID) == c.NodeID || target != nil && node.Address == target.Address && node.ID != target.ID
+		return changelog.NodeID(node.ID) == c.NodeID ||
+			slices.ContainsFunc(partition.MoveTargets, func(target clustermap.Node) bool { return node.Address == target.Address && node.ID != target.ID })
 	})
 }
 

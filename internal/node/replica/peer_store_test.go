@@ -67,8 +67,8 @@ func TestTextHasNoIntactCopyOnlyIfEveryHolderSaysSo(t *testing.T) {
 			return failingConnection{err: apierror.New(apierror.NotFound, "no text")}, nil
 		}}
 		_, err := config.fetchTextOfPartition(&clustermap.Partition{
-			Replicas:   []clustermap.Node{{ID: 1, Address: "a"}, {ID: 2, Address: "b"}, {ID: 3, Address: "c"}},
-			MoveTarget: &clustermap.Node{ID: 4, Address: test.targetAddress},
+			Replicas:    []clustermap.Node{{ID: 1, Address: "a"}, {ID: 2, Address: "b"}, {ID: 3, Address: "c"}},
+			MoveTargets: []clustermap.Node{{ID: 4, Address: test.targetAddress}},
 		}, nil)
 		require.Error(t, err, test.name)
 		require.Equal(t, test.expected, errors.Is(err, store.ErrNoIntactCopy), test.name)

@@ -172,7 +172,7 @@ func (s *Service) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatu
 		return nil, apierror.Convert(err)
 	}
 	response := &pb.GetStatusResponse{DiskBuildBytes: usage.GetBuildBytes(), CoreCount: uint32(pressure.GetCoreCount())}
-	if s.config.GetDelay != nil {
+	if response.StoreBytes = s.store.GetFileBytes(); s.config.GetDelay != nil {
 		response.DelayMicroseconds = uint64(s.config.GetDelay().Microseconds())
 	}
 	for _, r := range s.getReplicas() {

@@ -80,6 +80,9 @@ func (s *Store) runCollector(ctx context.Context) {
 	})
 }
 
+// GetFileBytes returns the size of the tables and the text files.
+func (s *Store) GetFileBytes() uint64 { return s.GetTableBytes() + uint64(s.getTextFileBytes()) }
+
 func (s *Store) getTextFileBytes() (byteCount int64) {
 	for _, file := range s.texts.ListFiles() {
 		byteCount += file.RecordBytes

@@ -80,7 +80,7 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 	}
 	buffer, trailer := textfile.NewBuffer(), &pb.SnapshotTrailer{}
 	defer buffer.Release()
-	err = s.scanRows(s.partition, state, func(key, value []byte) (err error) {
+	err = s.scanRows(s.partition, state, s.IsManifest(), func(key, value []byte) (err error) {
 		if s.IsInterrupted() {
 			return errSnapshotInterrupted
 		}
@@ -101,39 +101,39 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 	return written, cmp.Or(err, buffered.Flush())
 }
 
-// scanRows visits, in key order, the rows that are equal on all replicas at one applied index, apart from the values of the text
-// table and from purges. It omits superseded texts.
-func (r Reader) scanRows(partition keyspace.PartitionID, state *pb.StoredPartition, visit func(key, value []byte) error) (err error) {
+// scanRows visits the rows of a snapshot in the order of compareRowKeys. If omitsSuperseded, they are equal on all replicas at one
+// applied index, apart from the values of the text table and from purges.
+func (r Reader) scanRows(partition keyspace.PartitionID, state *pb.StoredPartition, omitsSuperseded bool, visit func(key, value []byte) error) error {
 	if state.GetRange() == nil {
 		return nil
 	}
 	keys, isSuperseded := keyspace.DecodeRange(state.Range), map[string]bool{}
 	for _, span := range getDataSpans(keys) {
-		visitRow := visit
-		switch span.Start[0] {
-		case tableGarbage:
-			visitRow = func(key, _ []byte) error {
+		err := r.scanSpan(span, func(key, value []byte) error {
+			if omitsSuperseded && key[0] == tableGarbage {
 				isSuperseded[string(key[1:])] = true
-				return nil
-			}
-		case tableResets:
-			err = r.scanPositions(partition, state, 0, filterPositions(keys, visit))
-		case tableTexts:
-			visitRow = func(key, value []byte) error {
-				if isSuperseded[string(key[1:])] {
-					return nil
-				}
+			} else if key[0] != tableTexts || !isSuperseded[string(key[1:])] {
 				return visit(key, value)
 			}
-		}
-		if err == nil {
-			err = r.scanSpan(span, visitRow)
-		}
+			return nil
+		})
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return r.scanPositions(partition, state, 0, filterPositions(keys, visit))
+}
+
+// compareRowKeys is the order of the bytes, but with positions last.
+func compareRowKeys(a, b []byte) int {
+	switch isPosition := a[0] == tablePositions; {
+	case isPosition == (b[0] == tablePositions):
+		return bytes.Compare(a, b)
+	case isPosition:
+		return 1
+	default:
+		return -1
+	}
 }
 
 // hashRow omits the location of a text, which differs among replicas.

@@ -79,15 +79,21 @@ func (b *Batch) commitStartOfDifference(header *pb.SnapshotHeader) error {
 func (s *Store) writeStagedRows(rows *rowReader, isSkipped bool) (err error) {
 	batch := s.db.NewBatch()
 	defer func() { err = errors.Join(err, batch.Close()) }()
+	// A relocation would write a deleted key of the text table again.
+	commitRows := func() error {
+		s.garbage.sweepMutex.Lock()
+		defer s.garbage.sweepMutex.Unlock()
+		return s.commitBatch(batch)
+	}
 	for err = rows.readRow(); err == nil && len(rows.key) > 0; err = rows.readRow() {
 		if isSkipped {
 			continue
 		}
-		if err := s.addStagedRow(batch, rows.key, rows.value); err != nil {
+		if err := addStagedRow(batch, rows.key, rows.value, &s.unreadableTexts); err != nil {
 			return err
 		}
 		if batch.Len() > restoreBatchBytes {
-			if err := s.commitStagedRows(batch); err != nil {
+			if err := commitRows(); err != nil {
 				return err
 			}
 			batch.Reset()
@@ -96,10 +102,10 @@ func (s *Store) writeStagedRows(rows *rowReader, isSkipped bool) (err error) {
 	if err != nil {
 		return err
 	}
-	return s.commitStagedRows(batch)
+	return commitRows()
 }
 
-func (s *Store) addStagedRow(batch *pebble.Batch, key, value []byte) error {
+func addStagedRow(batch *pebble.Batch, key, value []byte, unreadableTexts *unreadableSet) error {
 	if key[0]&deletionBit != 0 {
 		key[0] &^= deletionBit
 		return batch.Delete(key, nil)
@@ -109,25 +115,18 @@ func (s *Store) addStagedRow(batch *pebble.Batch, key, value []byte) error {
 		if err != nil {
 			return err
 		}
-		s.unreadableTexts.addKey(textKey)
+		unreadableTexts.addKey(textKey)
 	}
 	return batch.Set(key, value, nil)
 }
 
-// commitStagedRows excludes relocations, which would write a deleted key of the text table again.
-func (s *Store) commitStagedRows(batch *pebble.Batch) error {
-	s.garbage.sweepMutex.Lock()
-	defer s.garbage.sweepMutex.Unlock()
-	return s.commitBatch(batch)
-}
-
 // checkRowDigest proves that the rows which the partition has kept, with those that differed, are exactly the sender's.
-func (s *Store) checkRowDigest(partition keyspace.PartitionID, header *pb.SnapshotHeader, expectedDigest uint64) error {
+func (r Reader) checkRowDigest(partition keyspace.PartitionID, header *pb.SnapshotHeader, expectedDigest uint64) error {
 	if header.Base == nil || fault.IsInjected(fault.KeepChangedRows) {
 		return nil
 	}
 	var digest uint64
-	err := s.scanRows(partition, header.Base, func(key, value []byte) error {
+	err := r.scanRows(partition, header.Base, true, func(key, value []byte) error {
 		digest += hashRow(key, value)
 		return nil
 	})

@@ -161,8 +161,8 @@ func (s *StagedSnapshot) writeChangedRows(ctx context.Context, header *pb.Snapsh
 	if err := cmp.Or(frame.WriteMessage(output, header), rows.readRow()); err != nil {
 		return nil, nil, err
 	}
-	err = view.scanRows(s.partition, s.base, func(key, value []byte) error {
-		for len(rows.key) > 0 && bytes.Compare(rows.key, key) < 0 {
+	err = view.scanRows(s.partition, s.base, true, func(key, value []byte) error {
+		for len(rows.key) > 0 && compareRowKeys(rows.key, key) < 0 {
 			if err := takeRow(false); err != nil {
 				return err
 			}

@@ -78,7 +78,9 @@ func copyPartition(t *testing.T, recipient *storetest.Writer, sources ...*storet
 // requireEqualRows compares snapshots that contain their texts, so it covers every table.
 func requireEqualRows(t *testing.T, expected, actual *storetest.Writer) {
 	t.Helper()
-	require.NoError(t, errors.Join(expected.PurgeErasures(t.Context()), actual.PurgeErasures(t.Context())))
+	for _, writer := range []*storetest.Writer{expected, actual} {
+		require.NoError(t, errors.Join(writer.PurgeErasures(t.Context()), writer.SweepTexts(time.Now().Add(time.Hour))))
+	}
 	require.True(t, bytes.Equal(writeSnapshot(t, expected).Bytes(), writeSnapshot(t, actual).Bytes()), "the snapshots differ")
 }
 

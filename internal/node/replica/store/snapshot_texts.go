@@ -112,8 +112,8 @@ func (s *Store) SendTexts(request *pb.CopyTextsRequest, offer *Snapshot, respons
 	return output.Flush()
 }
 
-func (s *Store) lookUpLocations(keys [][]byte, locations []textfile.Location) error {
-	iterator, err := s.db.NewIter(nil)
+func (r Reader) lookUpLocations(keys [][]byte, locations []textfile.Location) error {
+	iterator, err := r.source.NewIter(nil)
 	if err != nil {
 		return err
 	}
