@@ -19,6 +19,8 @@ const (
 	// The heaviest copyset sets the duration of a build. While one runs, only a large deviation is worth a move.
 	maxWeightDeviationPercent      = 3
 	maxBuildWeightDeviationPercent = 30
+	// Nor is a deviation that the cluster outgrows in 1/growthDeviationDivisor of growthHorizon, which is about the duration of a move.
+	growthDeviationDivisor = 4
 	// minPartitionsPerCall partitions of any organization may share a node, so that its queries make fewer calls, unless they are costly to search.
 	minPartitionsPerCall = 2
 	// A node may always have costlyCallPercent of the search load of such a partition. With 100, three times as much data moved.
@@ -30,14 +32,20 @@ const (
 // balanceLimits are the loads within which a node counts as balanced.
 type balanceLimits struct {
 	minWeight, maxWeight, maxSearchLoad, maxPeerCount int
-	isBuilding                                        bool
+	// isGrowing means that some node will gain more than maxWeightDeviationPercent of the mean within growthHorizon.
+	isBuilding, isGrowing bool
 }
 
 func (p *planner) computeLimits() balanceLimits {
-	var nodeCount, totalWeight, totalSearchLoad, maxCallWeight, replicaCount int
+	var nodeCount, totalWeight, totalSearchLoad, maxCallWeight, replicaCount, totalGrowth, maxGrowth int
 	for _, node := range p.nodes {
 		nodeCount += convertToRank(!node.isLeaving)
 		totalWeight, totalSearchLoad, replicaCount = totalWeight+node.weight, totalSearchLoad+node.searchLoad, replicaCount+len(node.partitions)
+		growth := 0
+		for _, group := range node.partitions {
+			growth += int(group.growthBytes >> 20)
+		}
+		totalGrowth, maxGrowth = totalGrowth+growth, max(maxGrowth, growth)
 	}
 	for _, group := range p.groups {
 		if group.isCostlyToSearch() {
@@ -51,11 +59,13 @@ func (p *planner) computeLimits() balanceLimits {
 	if isBuilding {
 		deviationPercent = maxBuildWeightDeviationPercent
 	}
+	deviationPercent = max(deviationPercent, min(100*totalGrowth/growthDeviationDivisor/max(totalWeight, 1), maxBuildWeightDeviationPercent))
 	totalDeviation := (totalWeight - replicaCount*minPartitionWeight) * deviationPercent / 100
 	return balanceLimits{
 		minWeight: (totalWeight - totalDeviation) / nodeCount, maxWeight: (totalWeight + totalDeviation) / nodeCount,
 		maxSearchLoad: max(totalSearchLoad*(100+maxSearchExcessPercent)/(100*nodeCount), maxCallWeight),
 		maxPeerCount:  2 * (int(p.next.ReplicaCount) - 1), isBuilding: isBuilding,
+		isGrowing: 100*maxGrowth*nodeCount > maxWeightDeviationPercent*totalWeight,
 	}
 }
 
@@ -170,7 +180,7 @@ func (l balanceLimits) isUneven(source, target *plannedNode, meanWeight float64)
 
 // evaluateMove returns a move without a reason if it is not allowed.
 func (p *planner) evaluateMove(group *plannedGroup, source, target *plannedNode, meanWeight float64) (move candidateMove) {
-	if !group.canReplaceVoter(source, target) {
+	if !group.canReplaceVoter(source, target) || p.limits.isGrowing && slices.Contains(group.formerVoters, target.Id) {
 		return move
 	}
 	searchGain := computeGain(group.searchWeight, source.searchLoad, target.searchLoad, 0, p.limits.maxSearchLoad)

@@ -10,6 +10,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/version"
 )
 
 func TestFirstMapHasDisjointCopysets(t *testing.T) {
@@ -45,23 +46,33 @@ func TestNodesKeepFewPeersThroughGrowthAndReplacement(t *testing.T) {
 	}
 }
 
-func TestQueuedMovesGiveWayToARepair(t *testing.T) {
-	for name, chooseLostNode := range map[string]func(*pb.Placement) uint64{
-		"a queued source":  func(placement *pb.Placement) uint64 { return placement.QueuedMoves[1].SourceNodeId },
-		"a queued target":  func(placement *pb.Placement) uint64 { return placement.QueuedMoves[0].TargetNodeId },
-		"the first target": func(placement *pb.Placement) uint64 { return placement.Moves[0].TargetNodeId },
-	} {
-		model := newPlannerModel(t, 6, 0, Layout{})
-		model.addNodes(3)
-		model.runRound()
-		index := slices.IndexFunc(getPlacements(model.m), func(placement *pb.Placement) bool { return len(placement.QueuedMoves) == 2 })
-		model.downDurations[chooseLostNode(getPlacement(model.m, index))] = time.Hour
-		model.isCopyStalled = true
-		model.runRound()
-		require.Empty(t, getPlacement(model.m, index).QueuedMoves, name)
-		model.isCopyStalled = false
-		model.runUntilStable()
-		model.expectBalance(8, 5)
+func TestOtherMovesGiveWayToARepair(t *testing.T) {
+	for _, clusterVersion := range []version.Version{version.Min, version.Version3} {
+		for name, chooseLostNode := range map[string]func([]*pb.ReplicaMove) uint64{
+			"the last source":   func(moves []*pb.ReplicaMove) uint64 { return moves[2].SourceNodeId },
+			"the second target": func(moves []*pb.ReplicaMove) uint64 { return moves[1].TargetNodeId },
+			"the first target":  func(moves []*pb.ReplicaMove) uint64 { return moves[0].TargetNodeId },
+		} {
+			model := newPlannerModel(t, 6, 0, Layout{})
+			model.m.Configuration.ClusterVersion = uint32(clusterVersion)
+			model.addNodes(3)
+			model.runRound()
+			index := slices.IndexFunc(getPlacements(model.m), func(placement *pb.Placement) bool { return len(placement.Moves)+len(placement.QueuedMoves) == 3 })
+			placement := getPlacement(model.m, index)
+			require.Len(t, placement.Moves, map[version.Version]int{version.Min: 1, version.Version3: 3}[clusterVersion])
+			lostID := chooseLostNode(slices.Concat(placement.Moves, placement.QueuedMoves))
+			model.downDurations[lostID], model.isCopyStalled = time.Hour, true
+			model.runRound()
+			placement = getPlacement(model.m, index)
+			require.Empty(t, placement.QueuedMoves, name)
+			for _, move := range placement.Moves {
+				require.NotEqual(t, lostID, move.TargetNodeId, name)
+				require.Equal(t, slices.Contains(placement.NodeIds, lostID), move.SourceNodeId == lostID, name)
+			}
+			model.isCopyStalled = false
+			model.runUntilStable()
+			model.expectBalance(8, 5)
+		}
 	}
 }
 

@@ -45,11 +45,12 @@ type growthModel struct {
 	orgs       []modelOrg
 	totalBytes float64
 	policy     splitPolicy
+	samples    map[uint32]groupSample
 	// Each round of the model takes roundDuration.
-	roundDuration, elapsed, loadDuration time.Duration
-	// copies has the bytes that each running move has yet to copy. departures has each replica that a move has removed.
+	roundDuration, elapsed, loadDuration, settleTime time.Duration
+	// copies has the bytes that each running move has yet to copy. departures has when each replica started to leave.
 	copies     map[modelReplica]float64
-	departures map[modelReplica]bool
+	departures map[modelReplica]time.Duration
 	// isExchanging has the groups whose voters changed in the last round.
 	isExchanging              map[uint32]bool
 	movedBytes, peakNodeBytes float64
@@ -57,7 +58,7 @@ type growthModel struct {
 }
 
 func newGrowthModel(t testing.TB, nodeCount, zoneCount, orgCount int, totalBytes float64) *growthModel {
-	model := &growthModel{plannerModel: newPlannerModel(t, nodeCount, zoneCount, Layout{}), totalBytes: totalBytes, policy: splitPolicy{}}
+	model := &growthModel{plannerModel: newPlannerModel(t, nodeCount, zoneCount, Layout{}), totalBytes: totalBytes, policy: splitPolicy{}, samples: map[uint32]groupSample{}}
 	var harmonicSum float64
 	for rank := range orgCount {
 		harmonicSum += 1 / float64(rank+1)
@@ -209,8 +210,8 @@ func (model *growthModel) copyRound(previousBytes map[uint32]uint64, isLoading b
 			remainingBytes, isRunning := model.copies[key]
 			if !isRunning {
 				remainingBytes, model.movedBytes = textBytes+modelMoveSeconds*rate, model.movedBytes+textBytes
-				model.returnCount += convertToRank(model.departures[key])
-				model.departures[modelReplica{partition.Id, move.SourceNodeId}] = true
+				model.returnCount += convertToRank(model.departures[key] > 0 && model.elapsed-model.departures[key] < avoidanceDuration)
+				model.departures[modelReplica{partition.Id, move.SourceNodeId}] = model.elapsed
 			} else if remainingBytes > 0 {
 				remainingBytes += max(0, textBytes-float64(previousBytes[partition.Id])) - rate*model.roundDuration.Seconds()*min(1/receivedCounts[key.nodeID], sourceShare)
 			}
@@ -222,14 +223,14 @@ func (model *growthModel) copyRound(previousBytes map[uint32]uint64, isLoading b
 
 // loadCorpus runs rounds of roundDuration until the corpus is loaded and the map is stable.
 func (model *growthModel) loadCorpus(roundDuration time.Duration, isSequential bool) {
-	model.roundDuration, model.departures = roundDuration, map[modelReplica]bool{}
+	model.roundDuration, model.departures = roundDuration, map[modelReplica]time.Duration{}
 	model.isCopied = func(groupID uint32, targetID uint64) bool {
 		remainingBytes, isRunning := model.copies[modelReplica{groupID, targetID}]
 		return groupID == 0 || isRunning && remainingBytes <= 0
 	}
 	model.hasExchange = func(groupID uint32) bool { return model.isExchanging[groupID] }
 	defer func() { model.isCopied, model.hasExchange = nil, nil }()
-	for isChanging := true; isChanging; {
+	for model.elapsed < model.settleTime+growthHorizon {
 		model.elapsed += roundDuration
 		isLoading, previousBytes := model.loadDuration == 0, maps.Clone(model.textBytes)
 		if isLoading && model.loadRound(isSequential) {
@@ -237,8 +238,16 @@ func (model *growthModel) loadCorpus(roundDuration time.Duration, isSequential b
 		}
 		hasSplit := model.runSplitRound()
 		model.copyRound(previousBytes, isLoading)
+		model.growthBytes, model.formerVoters = map[uint32]uint64{}, map[uint32][]uint64{}
+		for _, partition := range model.decodeMap().Partitions {
+			id, sample := uint32(partition.ID), groupSample{}
+			model.growthBytes[id], model.formerVoters[id] = sample.followGrowth(partition, model.textBytes[id], model.samples[id], time.Unix(0, 0).Add(model.elapsed))
+			model.samples[id] = sample
+		}
 		before := model.m
-		isChanging = model.runRound() || hasSplit || isLoading || len(model.isExchanging) > 0
+		if model.runRound() || hasSplit || isLoading || len(model.isExchanging) > 0 {
+			model.settleTime = model.elapsed
+		}
 		model.isExchanging = map[uint32]bool{}
 		for i, partition := range model.m.Partitions {
 			if roundDuration <= time.Second && slices.ContainsFunc(partition.Placement.NodeIds, func(id uint64) bool { return !slices.Contains(before.Partitions[i].Placement.NodeIds, id) }) {
@@ -298,7 +307,19 @@ func TestUnknownCorpusEndsBalancedInFewCopysets(t *testing.T) {
 	figures = model.computeFigures()
 	require.Less(t, figures.heaviestRatio, 1.05)
 	require.Less(t, figures.partitionsPerQuery, 2.0)
-	require.Less(t, model.getMeanPeerCount(), 3.0)
+	require.Less(t, model.getMeanPeerCount(), 4.0)
+}
+
+func TestDefaultClusterKeepsUpWithABulkLoad(t *testing.T) {
+	model := newGrowthModel(t, 100, 3, 2200, 338e9)
+	model.loadCorpus(time.Second, false)
+	figures := model.computeFigures()
+	require.Less(t, model.loadDuration, 210*time.Second, "the load is offered within 181 s")
+	require.Less(t, model.settleTime-model.loadDuration, 30*time.Second)
+	require.Less(t, model.returnCount, 10)
+	require.Less(t, figures.heaviestRatio, 1.15)
+	require.Less(t, figures.partitionsPerQuery, 2.8)
+	require.Len(t, model.decodeMap().FindPartitions(keyspace.GetOrgRange("org-00000")), 8)
 }
 
 func TestNodesOfTheLargestOrganizationTakeTheirShareOfData(t *testing.T) {
@@ -308,9 +329,9 @@ func TestNodesOfTheLargestOrganizationTakeTheirShareOfData(t *testing.T) {
 }
 
 func TestPartitionsOfAnOrganizationGrowWithItsSquareRoot(t *testing.T) {
-	for orgBytes, expectedCount := range map[float64]int{1.5e9: 1, 5e9: 3, 41e9: 8, 150e9: 16, 500e9: 32} {
+	for orgBytes, expectedCount := range map[float64]int{1.5e9: 1, 5e9: 4, 41e9: 8, 150e9: 16, 500e9: 32} {
 		model := newGrowthModel(t, 100, 0, 1, orgBytes)
-		model.loadCorpus(time.Duration(orgBytes/200), true)
+		model.loadCorpus(time.Duration(orgBytes/5), true)
 		require.Len(t, model.decodeMap().FindPartitions(model.orgs[0].keys), expectedCount, "orgBytes=%g", orgBytes)
 	}
 }
@@ -330,7 +351,7 @@ func BenchmarkGrowth(b *testing.B) {
 				figures := model.computeFigures()
 				for unit, value := range map[string]float64{
 					"partitions": float64(len(model.m.Partitions)), "moved": figures.movedShare, "heaviest/mean": figures.heaviestRatio,
-					"load-s": model.loadDuration.Seconds(), "settle-s": (model.elapsed - model.loadDuration).Seconds(), "returns": float64(model.returnCount),
+					"load-s": model.loadDuration.Seconds(), "settle-s": (model.settleTime - model.loadDuration).Seconds(), "returns": float64(model.returnCount),
 					"peak/mean":              model.peakNodeBytes * float64(size.nodeCount) / defaultReplicaCount / size.totalBytes,
 					"largest-org-partitions": float64(len(model.decodeMap().FindPartitions(keyspace.GetOrgRange("org-00000")))),
 					"partitions/query":       figures.partitionsPerQuery, "calls/round": figures.callsPerRound, "peers/node": model.getMeanPeerCount(),

@@ -15,8 +15,8 @@ import (
 const (
 	// buildSlackDivisor bounds the share of a running build that a completed move can add to it.
 	buildSlackDivisor = 10
-	// stalledTargetRetention is for how long a group avoids the target of a move that made no progress.
-	stalledTargetRetention = 2 * time.Minute
+	// avoidanceDuration is for how long a group avoids the target of a move that made no progress, and during a load a node that it has left.
+	avoidanceDuration = 2 * time.Minute
 )
 
 // observation is what one round of calls to all nodes tells the planner. Absent entries read as zero.
@@ -67,6 +67,10 @@ type groupObservation struct {
 	readyTargets []uint64
 	// stalledMoveTargets are those of which the leader has reported no progress for learnerTimeout.
 	stalledMoveTargets []uint64
+	// formerVoters are the nodes that the group has left recently.
+	formerVoters []uint64
+	// growthBytes is that of growthMeter.
+	growthBytes uint64
 	// stalledReaders have been behind the log, without progress, for learnerTimeout.
 	stalledReaders []uint64
 	// stalledTargets are the readers and the targets of moves that stalled recently.
@@ -82,6 +86,9 @@ type groupSample struct {
 	reads       readSample
 	move        moveSample
 	partitionSize
+	growth growthMeter
+	// voterTimes holds when each node was last found among the placed voters.
+	voterTimes map[uint64]time.Time
 	// readerProgressTimes holds when each reader was last found current or catching up.
 	readerProgressTimes map[clustermap.NodeID]time.Time
 }
@@ -96,7 +103,7 @@ type moveSample struct {
 
 // recordProgress returns the stalled targets of the group's moves. Time without a leader does not count.
 func (s *moveSample) recordProgress(group *clustermap.Partition, leader *pb.GroupInfo, now time.Time) (stalled []uint64) {
-	maps.DeleteFunc(s.stallTimes, func(_ uint64, stallTime time.Time) bool { return now.Sub(stallTime) > stalledTargetRetention })
+	maps.DeleteFunc(s.stallTimes, func(_ uint64, stallTime time.Time) bool { return now.Sub(stallTime) > avoidanceDuration })
 	previousTimes := s.progressTimes
 	s.progressTimes = map[clustermap.NodeID]time.Time{}
 	for _, target := range group.MoveTargets {
@@ -138,6 +145,21 @@ func (s *groupSample) recordReaderProgress(group *clustermap.Partition, leader *
 		}
 	}
 	return stalled
+}
+
+// followGrowth returns the fields of groupObservation with those names. dataBytes is 0 if no replica has answered.
+func (s *groupSample) followGrowth(group *clustermap.Partition, dataBytes uint64, previous groupSample, now time.Time) (growthBytes uint64, formerVoters []uint64) {
+	s.growth, s.voterTimes = previous.growth, map[uint64]time.Time{}
+	s.growth.recordSize(group.Range, dataBytes, now)
+	for id, voterTime := range previous.voterTimes {
+		if now.Sub(voterTime) < avoidanceDuration && !group.HasReplica(clustermap.NodeID(id)) {
+			s.voterTimes[id], formerVoters = voterTime, append(formerVoters, id)
+		}
+	}
+	for _, node := range group.Replicas {
+		s.voterTimes[uint64(node.ID)] = now
+	}
+	return s.growth.growthBytes, formerVoters
 }
 
 // observer turns the answers of successive rounds into observations.
@@ -207,10 +229,12 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 		observed.stalledReaders = sample.recordReaderProgress(group, leader, descriptions, previous, now)
 		observed.stalledTargets = slices.Collect(maps.Keys(sample.move.stallTimes))
 		// A late answer must not look like an empty partition.
-		sample.partitionSize = cmp.Or(s.measurePartition(group), previous.partitionSize)
+		size := s.measurePartition(group)
+		sample.partitionSize = cmp.Or(size, previous.partitionSize)
 		sample.reads.followPeak(previous.reads, sample.textBytes, now.Sub(o.sampleTime))
 		observed.peakReadLoad = sample.reads.peakLoad
 		observed.partitionSize = sample.partitionSize
+		observed.growthBytes, observed.formerVoters = sample.followGrowth(group, size.dataBytes, previous, now)
 		for _, target := range group.MoveTargets {
 			// The answers of one round are not simultaneous, so the previous round sets the index to reach.
 			info := descriptions[target.ID][group.ID]

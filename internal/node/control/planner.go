@@ -158,7 +158,7 @@ func (p *planner) assignSearchWeights() {
 func (p *planner) addGroup(id uint32, placement *pb.Placement) *plannedGroup {
 	group := &plannedGroup{Placement: placement, groupObservation: p.observed.groups[id], id: id}
 	if group.placementVersion != placement.Version {
-		group.groupObservation = groupObservation{partitionSize: group.partitionSize, readLoad: group.readLoad, peakReadLoad: group.peakReadLoad}
+		group.groupObservation = groupObservation{partitionSize: group.partitionSize, growthBytes: group.growthBytes, readLoad: group.readLoad, peakReadLoad: group.peakReadLoad}
 	}
 	if !group.isControl() {
 		group.weight = max(minPartitionWeight, int(group.dataBytes>>20))

@@ -31,10 +31,12 @@ type plannerModel struct {
 	// isCopyStalled keeps the targets of moves from becoming ready.
 	isCopyStalled bool
 	// isCopied, if set, decides when a target is ready, and hasExchange whether a leader is still exchanging a voter.
-	isCopied    func(groupID uint32, targetID uint64) bool
-	hasExchange func(groupID uint32) bool
-	freeBytes   uint64
-	moveCount   int
+	isCopied     func(groupID uint32, targetID uint64) bool
+	hasExchange  func(groupID uint32) bool
+	freeBytes    uint64
+	growthBytes  map[uint32]uint64
+	formerVoters map[uint32][]uint64
+	moveCount    int
 }
 
 func getFirstMove(placement *pb.Placement) *pb.ReplicaMove {
@@ -99,6 +101,7 @@ func (model *plannerModel) buildObservation() *observation {
 				textBytes: model.textBytes[id], dataBytes: model.textBytes[id], largestOrgBytes: model.largestOrgBytes[id],
 				diskBytes: model.textBytes[id], indexBytes: model.textBytes[id] / 2,
 			},
+			growthBytes: model.growthBytes[id], formerVoters: model.formerVoters[id],
 		}
 		for _, move := range placement.Moves {
 			if hasLeader && !model.isCopyStalled && observed.nodes[move.TargetNodeId].isUp && (model.isCopied == nil || model.isCopied(id, move.TargetNodeId)) {
@@ -363,12 +366,19 @@ func TestPartitionsOfOneOrganizationSpreadOut(t *testing.T) {
 	}
 }
 
+// The order of the moves decides whether a node keeps three partitions of the largest organization, which is 1.26 times the mean.
 func TestSearchesAndLeadersOfLargeOrganizationsSpreadOut(t *testing.T) {
+	expectSearchesAndLeadersToSpreadOut(t, version.Min, 1.2)
+	expectSearchesAndLeadersToSpreadOut(t, version.Version3, 1.3)
+}
+
+func expectSearchesAndLeadersToSpreadOut(t *testing.T, clusterVersion version.Version, maxRatio float64) {
 	orgs := map[string]int{}
 	for rank := 1; rank <= 24; rank++ {
 		orgs[fmt.Sprint("org", rank)] = 49 / rank
 	}
 	model := newPlannerModel(t, 48, 3, Layout{PartitionCount: 565, SplitOrgs: orgs})
+	model.m.Configuration.ClusterVersion = uint32(clusterVersion)
 	model.addNodes(48)
 	model.runUntilStable()
 	model.expectBalance(96, 5)
@@ -382,7 +392,7 @@ func TestSearchesAndLeadersOfLargeOrganizationsSpreadOut(t *testing.T) {
 		}
 	}
 	_, greatestRate := model.getSpread(func(partition *pb.PartitionInfo, _ int) int { return searchRates[partition.Id] })
-	if mean := float64(3*totalRate) / 96; float64(greatestRate) > 1.2*mean {
+	if mean := float64(3*totalRate) / 96; float64(greatestRate) > maxRatio*mean {
 		t.Errorf("a node has a search rate of %d, and the mean is %.0f", greatestRate, mean)
 	}
 	if _, greatest := model.getSpread(func(partition *pb.PartitionInfo, i int) int {

@@ -116,3 +116,34 @@ func TestReaderOfALargePartitionOutlastsABriefFallOfTheLoad(t *testing.T) {
 		require.Len(t, getPlacement(model.m, 1).ReaderNodeIds, expectedCount, "textBytes=%d", textBytes)
 	}
 }
+
+func TestSurgeStartsSeveralReadersAtOnce(t *testing.T) {
+	model := newPlannerModel(t, 12, 0, Layout{})
+	model.readRates[1], model.isCopyStalled = 6.5*minHotReadsPerSecond, true
+	model.runRound()
+	require.Len(t, getPlacement(model.m, 1).Moves, 4)
+	model.isCopyStalled = false
+	model.runRound()
+	require.Len(t, getPlacement(model.m, 1).ReaderNodeIds, 4)
+	require.Zero(t, model.runUntilStable())
+}
+
+func TestReaderLeavesTheSpaceForItsNodesNextBuild(t *testing.T) {
+	// A node holds 12 replicas, whose next generation takes 6 GB. A reader takes 1 GB, and 0.5 more in that generation.
+	for freeBytes, expectedCount := range map[uint64]int{7.4e9: 0, 7.6e9: 1} {
+		model := newPlannerModel(t, 6, 0, Layout{})
+		for _, partition := range model.m.Partitions {
+			model.textBytes[partition.Id] = 1e9
+		}
+		model.readRates[1], model.freeBytes = 3.5*minHotReadsPerSecond, freeBytes
+		model.runUntilStable()
+		readers := getPlacement(model.m, 1).ReaderNodeIds
+		require.Len(t, readers, expectedCount, "freeBytes=%d", freeBytes)
+		for _, id := range slices.Clone(readers) {
+			observed := model.buildObservation()
+			observed.nodes[id] = nodeObservation{isUp: true, freeBytes: 5e9, remainingBuildBytes: 5.1e9}
+			planPlacement(model.m, observed)
+			require.NotContains(t, getPlacement(model.m, 1).ReaderNodeIds, id)
+		}
+	}
+}

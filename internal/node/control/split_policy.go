@@ -50,6 +50,8 @@ type partitionLoad struct {
 	idleTime time.Time
 	// attemptTime is when a split was last planned.
 	attemptTime time.Time
+	// growth continues across a split.
+	growth growthMeter
 }
 
 // splitPolicy chooses the partitions that are too large or too busy.
@@ -78,7 +80,7 @@ func (c *controller) runSplits(ctx context.Context) {
 func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitPartitionRequest) {
 	limits := s.clusterMap.Encoded.SplitLimits
 	p.recordLoads(s, now, float64(cmp.Or(limits.GetRequestsPerSecond(), defaultSplitRequestsPerSecond)))
-	clusterLimitBytes := s.computeDefaultSplitBytes()
+	clusterLimitBytes, growthFactors := s.computeDefaultSplitBytes(), p.findFastPartitions(s.clusterMap)
 	splitDocumentCounts := map[clustermap.NodeID]uint64{}
 	isNodeOccupied := func(node clustermap.Node) bool { return splitDocumentCounts[node.ID] >= maxRoundDocumentCount }
 	for _, partition := range s.clusterMap.Partitions {
@@ -92,6 +94,9 @@ func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitP
 		dataBytes, maxBytes := largest.TextBytes+largest.PayloadBytes, limits.GetTextBytes()
 		if maxBytes == 0 {
 			dataBytes, maxBytes = getSplitBytes(largest), max(clusterLimitBytes, computeOrgSplitBytes(s.clusterMap, partition, largest))
+			if factor, isFast := growthFactors[partition.ID]; isFast && maxBytes > clusterLimitBytes {
+				dataBytes = uint64(float64(dataBytes) * factor)
+			}
 		}
 		isLarge := dataBytes > maxBytes || largest.DocumentCount > cmp.Or(limits.GetDocumentCount(), math.MaxUint64)
 		isDivisible := largest.DocumentCount >= minSplitDocumentCount || largest.PayloadBytes > maxBytes
@@ -105,6 +110,32 @@ func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitP
 		}
 	}
 	return requests
+}
+
+// findFastPartitions returns the expected growth of each partition that would take over half of a node's share of a load. An organization
+// there is cut early, while little has to move. Only the growth of the other partitions suggests that such a load goes on, so
+// organizations that arrive one after another are cut by their present size.
+func (p splitPolicy) findFastPartitions(m *clustermap.Map) map[keyspace.PartitionID]float64 {
+	var totalGrowthBytes uint64
+	for _, load := range p {
+		totalGrowthBytes += load.growth.growthBytes
+	}
+	minGrowthBytes := max(minSplitBytes, totalGrowthBytes*uint64(m.Encoded.ReplicaCount)/uint64(len(m.Nodes))/2)
+	factors, others := map[keyspace.PartitionID]float64{}, growthMeter{}
+	for id, load := range p {
+		if load.growth.growthBytes >= minGrowthBytes {
+			factors[id] = load.growth.getGrowthFactor()
+		} else {
+			others.byteCount, others.growthBytes = others.byteCount+load.growth.byteCount, others.growthBytes+load.growth.growthBytes
+		}
+	}
+	if 2*others.growthBytes < totalGrowthBytes {
+		return nil
+	}
+	for id, factor := range factors {
+		factors[id] = min(factor, others.getGrowthFactor())
+	}
+	return factors
 }
 
 func getSplitBytes(replica *pb.ReplicaStatus) uint64 {
@@ -158,9 +189,10 @@ func (p splitPolicy) recordLoads(s *survey, now time.Time, maxRequestRate float6
 	for _, partition := range s.clusterMap.Partitions {
 		load := p[partition.ID]
 		if load == nil || load.keys != partition.Range {
-			load = &partitionLoad{keys: partition.Range}
+			load = &partitionLoad{keys: partition.Range, growth: cmp.Or(load, &partitionLoad{}).growth}
 			p[partition.ID] = load
 		}
+		load.growth.recordSize(partition.Range, s.measurePartition(partition).dataBytes, now)
 		isBusy := false
 		for nodeID, previous := range load.requestCounts {
 			// The difference is negative after a restart.
