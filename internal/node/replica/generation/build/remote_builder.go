@@ -44,7 +44,7 @@ func newRemoteKey(request *pb.CopySegmentsRequest) remoteKey {
 	return remoteKey{request.GetPartitionId(), request.GetGenerationId(), string(request.GetGenerationUuid()), decodeUnitID(request.GetUnit())}
 }
 
-// remoteUnit exists from its reservation until no request has used it for 2*claimTimeout. RemoteBuilder.mutex guards its counts.
+// remoteUnit exists from its reservation until no request has used it for 2*ClaimTimeout. RemoteBuilder.mutex guards its counts.
 type remoteUnit struct {
 	*unit
 	// requested is closed at the first request.
@@ -102,7 +102,7 @@ func (b *RemoteBuilder) buildUnit(ctx context.Context, reserved *remoteUnit, req
 	})
 	defer finishBuild()
 	texts := func(addText func(string, builder.Text) error) error {
-		return download(ctx, NodeID(request.NodeId), request.Texts, copyTimeout, func(response io.Reader) error {
+		return download(ctx, NodeID(request.NodeId), request.Texts, CopyTimeout, func(response io.Reader) error {
 			input := bufio.NewReaderSize(response, textBufferBytes)
 			if err := builder.ReadTexts(frame.NewReader(input))(addText); err != nil {
 				return err
@@ -123,7 +123,7 @@ func (b *RemoteBuilder) buildUnit(ctx context.Context, reserved *remoteUnit, req
 }
 
 func (b *RemoteBuilder) waitUntilUnused(key remoteKey, reserved *remoteUnit) {
-	for previousCount, isUsed := 0, true; isUsed && ctxtime.TrySleep(b.Context, 2*claimTimeout); {
+	for previousCount, isUsed := 0, true; isUsed && ctxtime.TrySleep(b.Context, 2*ClaimTimeout); {
 		b.mutex.Lock()
 		if isUsed = reserved.runningRequestCount > 0 || reserved.requestCount > previousCount; !isUsed {
 			delete(b.units, key)
