@@ -6,12 +6,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 var errSourceDown = errors.New("the source is down")
@@ -32,7 +32,7 @@ type fetchResult struct {
 
 // fetchItems fetches 1,000 items in batches of 10, and fails the test if one arrives twice.
 func fetchItems(t *testing.T, sources ...fakeSource) (result fetchResult) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		var mutex sync.Mutex
 		start, isReceived := time.Now(), map[int]bool{}
 		result.itemCounts = make([]int, len(sources))

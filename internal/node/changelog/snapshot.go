@@ -275,7 +275,7 @@ func (s *snapshotTransfers) receiveSnapshot(header *pb.RaftSnapshotHeader, strea
 		err = g.splits.prepareToDiscardState(ctx, header.Membership.GetSplits(), header.LastIndex)
 	}
 	g.update(func() {
-		if err == nil && snapshot.staged != nil && !(s.isStateIdle() && snapshot.staged.IsBaseCurrent()) {
+		if err == nil && snapshot.staged != nil && (!s.isStateIdle() || !snapshot.staged.IsBaseCurrent()) {
 			err = g.newNotReadyError("has changed its state since the snapshot was staged")
 		}
 		if err == nil && isAdmitted() && !g.host.incarnations.isFenced(header.Envelope.GetSender()) {
