@@ -193,12 +193,11 @@ func (r *replica) ReserveSnapshot(input io.Reader) error {
 	if err != nil {
 		return err
 	}
-	return r.reserveRange(header.Partition)
+	return r.registry.reserveRange(r, header.Partition)
 }
 
-// reserveRange returns ReplicaNotReady while another replica of the node can own a key of incoming.
-func (r *replica) reserveRange(incoming *pb.StoredPartition) error {
-	s := r.registry
+// reserveRange returns ReplicaNotReady while another replica than r can own a key of incoming.
+func (s *registry) reserveRange(r *replica, incoming *pb.StoredPartition) error {
 	s.rangeMutex.Lock()
 	defer s.rangeMutex.Unlock()
 	// Ranges only shrink, and Raft accepts only a snapshot that is later than the replica's state.

@@ -36,7 +36,7 @@ var (
 func (r *replica) StageSnapshot(ctx context.Context, transfer changelog.SnapshotTransfer, manifest io.Reader, output io.Writer) (changelog.StagedSnapshot, error) {
 	header, err := store.ReadSnapshotHeader(manifest)
 	if err == nil {
-		err = r.reserveRange(header.Partition)
+		err = r.registry.reserveRange(r, header.Partition)
 	}
 	if err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func (r *replica) StageSnapshot(ctx context.Context, transfer changelog.Snapshot
 	defer cancel()
 	var segmentCopy sync.WaitGroup
 	if s.owner = r; r.state.Load() == nil {
-		segmentCopy.Go(func() { r.stageSegments(ctx, transfer, header.Configuration) })
+		segmentCopy.Go(func() { stageSegments(ctx, r, transfer, header.Configuration) })
 	}
 	s.rows, err = r.registry.store.StageSnapshot(ctx, r.id, header, manifest, !r.isDiverged.Load(), store.TextSources{
 		Count: len(transfer.Sources), CheckSpace: transfer.CheckSpace, ReportProgress: transfer.ReportProgress,
@@ -73,7 +73,7 @@ func (r *replica) StageSnapshot(ctx context.Context, transfer changelog.Snapshot
 }
 
 // stageSegments leaves what it cannot copy to the scans that follow the restore.
-func (r *replica) stageSegments(ctx context.Context, transfer changelog.SnapshotTransfer, configuration *pb.Configuration) {
+func stageSegments(ctx context.Context, r *replica, transfer changelog.SnapshotTransfer, configuration *pb.Configuration) {
 	var voters []generation.NodeID
 	for _, node := range transfer.Voters {
 		voters = append(voters, generation.NodeID(node))
