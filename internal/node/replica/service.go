@@ -129,12 +129,18 @@ func Open(config Config) (*Service, error) {
 }
 
 func (c *Config) openStore() (*store.Store, error) {
+	var buildBytes int64
 	return store.Open(store.Config{
 		FS: c.Pressure.WrapBackground(c.FS, pressure.Store), Directory: c.FS.PathJoin(c.Directory, storeName),
 		Logger: c.Logger, OnFatalError: c.OnFatalError, PurgeLog: c.PurgeLog, FetchText: c.fetchText,
 		PauseAfterWork: c.Pressure.PauseIfSearchesAreDelayed,
 		SpendDiskBudget: func(ctx context.Context, byteCount int64) error {
 			return c.Pressure.Spend(ctx, pressure.Merge, byteCount)
+		},
+		IsBuilding: func() bool {
+			previousBytes := buildBytes
+			buildBytes = c.Pressure.GetState().SpentBytes[pressure.Build]
+			return buildBytes > previousBytes
 		},
 	})
 }

@@ -14,7 +14,8 @@ const (
 	collectorInterval = time.Second
 	// A collection starts once the texts swept since the last one had, before compression,
 	// 1/sweptDivisor of the size of the files, so that its scans cost a constant for each swept byte.
-	sweptDivisor = 8
+	// During a build it is 1/buildSweptDivisor: a collection takes a core and the disk for seconds, and copies less if it waits.
+	sweptDivisor, buildSweptDivisor = 8, 2
 	// One also starts after these times. It finds what a crash left behind, and expired garbage.
 	firstCollectionDelay  = 30 * time.Second
 	maxCollectionInterval = time.Hour
@@ -62,7 +63,11 @@ func (s *Store) runWriteback(ctx context.Context) {
 func (s *Store) runCollector(ctx context.Context) {
 	deadline := time.Now().Add(firstCollectionDelay)
 	repeatUntilCanceled(ctx, collectorInterval, func(now time.Time) {
-		if now.Before(deadline) && s.sweptBytes.Load() < max(s.getTextFileBytes()/sweptDivisor, s.config.TextFileBytes) {
+		dueTime, divisor := deadline, int64(sweptDivisor)
+		if s.config.IsBuilding != nil && s.config.IsBuilding() {
+			dueTime, divisor = deadline.Add(maxCollectionInterval), buildSweptDivisor
+		}
+		if now.Before(dueTime) && s.sweptBytes.Load() < max(s.getTextFileBytes()/divisor, s.config.TextFileBytes) {
 			// A snapshot may have pinned them until now.
 			s.logBackgroundError(ctx, s.texts.DeleteRetiredFiles())
 			return

@@ -48,6 +48,8 @@ type Config struct {
 	PauseAfterWork func(duration time.Duration)
 	// SpendDiskBudget waits until garbage collection may cause byteCount of I/O besides its writes. It may be nil.
 	SpendDiskBudget func(ctx context.Context, byteCount int64) error
+	// IsBuilding reports whether a build or a move has used the disk since its last call. It may be nil.
+	IsBuilding func() bool
 	// TextFileBytes is the size at which a text file is complete. The default is 64 MiB.
 	TextFileBytes int64
 }
