@@ -81,3 +81,6 @@ type QueryClasses [4]Class
 func (c *QueryClasses) GetClass(query string) *Class {
 	return &c[min((bits.Len(uint(len(query)/32))+1)/2, len(c)-1)]
 }
+
+// IsLongQuery reports whether query is in one of the two upper classes, like a pasted paragraph.
+func IsLongQuery(query string) bool { return len(query) >= 128 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node"
 	"github.com/genswitch/genswitch/internal/node/replica"
 )
@@ -53,6 +54,7 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			return flags.runServer(command, 0, func(environment serverEnvironment) error {
+				pressure.AddSpareProcessors()
 				reserveHugeHeap(getNodeHeapBytes())
 				go limitHeapGrowth(command.Context())
 				go keepHeapInHugePages(command.Context())

@@ -9,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/balance"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/fault"
@@ -54,6 +55,7 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if err != nil {
 		return response{}, err
 	}
+	x.isLongQuery = balance.IsLongQuery(query.Query)
 	reply, profile, err := runTracedSearch(ctx, s, x, query)
 	if err != nil {
 		return response{}, err

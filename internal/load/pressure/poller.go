@@ -32,8 +32,13 @@ func (w *yieldingWriter) Write(data []byte) (int, error) {
 	return w.output.Write(data)
 }
 
-// WaitForPoll returns once the Go scheduler has polled the network, so after a processor has run out of other work, or after 10 ms.
-func WaitForPoll() { _ = yieldToPoller() } // Without a pipe, it returns at once.
+// AddSpareProcessors raises GOMAXPROCS above GetCoreCount. Go polls the network only with an idle processor, or after 10 ms. Searches
+// hold at most one more than there are cores, so the kernel runs the threads of all other work beside them, and before them if
+// those have slept.
+func AddSpareProcessors() {
+	coreCount := GetCoreCount()
+	runtime.GOMAXPROCS(coreCount + 1 + max(1, coreCount/2))
+}
 
 // yieldToPoller lets the runtime poll the network. With an idle processor it only wakes that one. A wait for its poll would take
 // as long as the wake-up of a core, which is milliseconds on a busy host.

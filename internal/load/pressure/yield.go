@@ -105,9 +105,8 @@ func computeSleep(start, end threadSample) time.Duration {
 	return 0
 }
 
-// hasWaitingGoroutines covers the requests that wait for a processor of the Go scheduler. The kernel does not see
-// them: on a machine of its own, a node's threads never outnumber the cores.
-func hasWaitingGoroutines() bool { return countActiveGoroutines() > runtime.GOMAXPROCS(0) }
+// hasWaitingGoroutines covers the requests that wait for a core, in the kernel or in the Go scheduler.
+func hasWaitingGoroutines() bool { return countActiveGoroutines() > GetCoreCount() }
 
 func countActiveGoroutines() int {
 	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}

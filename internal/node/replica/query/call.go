@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/genswitch/genswitch/internal/balance"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -90,7 +91,8 @@ func (w *worker) acquireSlot(g *composite.Generation, environment parser.Environ
 	if w.ticket != nil {
 		err = w.yieldIfDue()
 	} else {
-		w.ticket, err = w.scheduler.acquireSlot(w.ctx, w.request.Org)
+		// A call without views only fetches the texts of a search that has already been paid for.
+		w.ticket, err = w.scheduler.acquireSlot(w.ctx, w.request.Org, w.views != nil && balance.IsLongQuery(w.request.Query))
 	}
 	// The home partition's generation differs from that of the others after a wrong guess.
 	if id := g.GetSettings().Id; err == nil && (id != w.generationID || !w.query.IsValidIn(environment)) {
@@ -166,7 +168,7 @@ func (c *call) chargeCandidates(byteCount int) error {
 // resolvePrincipals is catalog.View.GetPrincipals within the organization's share of the cores and the reply memory.
 func (w *worker) resolvePrincipals(view *catalog.View, user string) (_ *pb.Principals, err error) {
 	if w.ticket == nil && view.HasManyMemberships(user) {
-		if w.ticket, err = w.scheduler.acquireSlot(w.ctx, w.request.Org); err != nil {
+		if w.ticket, err = w.scheduler.acquireSlot(w.ctx, w.request.Org, false); err != nil {
 			return nil, err
 		}
 	}

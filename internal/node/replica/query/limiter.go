@@ -40,7 +40,7 @@ func (l *Limiter) NewReply(org string) *admission.Reservation { return l.replies
 // RunResolution calls resolve, which follows the memberships of user in view. If those are many, it takes a slot first.
 func (l *Limiter) RunResolution(ctx context.Context, view *catalog.View, org, user string, resolve func()) error {
 	if view.HasManyMemberships(user) {
-		slot, err := l.scheduler.acquireSlot(ctx, org)
+		slot, err := l.scheduler.acquireSlot(ctx, org, false)
 		if err != nil {
 			return err
 		}

@@ -19,19 +19,15 @@ import (
 
 const testCoreCount = 4
 
-func newTestScheduler() *scheduler {
-	s := newScheduler(testCoreCount, func() bool { return false })
-	s.waitForPoll = func() {}
-	return s
-}
-
-func countStartedTickets(org *orgShare) int {
-	return org.runningCount + len(slices.DeleteFunc(slices.Clone(org.waiters), func(t *ticket) bool { return !t.isStarted }))
-}
+func newTestScheduler() *scheduler { return newScheduler(testCoreCount, func() bool { return false }) }
 
 // runSearch holds a slot for duration, in time slices.
 func runSearch(ctx context.Context, s *scheduler, org string, duration time.Duration) (usedTime time.Duration, err error) {
-	ticket, err := s.acquireSlot(ctx, org)
+	return runQuery(ctx, s, org, duration, false)
+}
+
+func runQuery(ctx context.Context, s *scheduler, org string, duration time.Duration, isLongQuery bool) (usedTime time.Duration, err error) {
+	ticket, err := s.acquireSlot(ctx, org, isLongQuery)
 	if err != nil {
 		return 0, err
 	}
@@ -74,7 +70,7 @@ func TestFloodsShareCoresEquallyAndDelayNoShortSearch(t *testing.T) {
 			if fewest, most := usedTimes[0].Load(), usedTimes[3].Load(); most > fewest*5/4 {
 				t.Errorf("floodDuration=%s: 32 clients got %s, and 4 clients %s", floodDuration, time.Duration(most), time.Duration(fewest))
 			}
-			if len(s.orgs)+len(s.waiting)+s.runningCount+s.longCount != 0 {
+			if len(s.orgs)+len(s.waiting)+s.runningCount != 0 {
 				t.Errorf("the idle scheduler holds %d organizations and %d slots", len(s.orgs), s.runningCount)
 			}
 		})
@@ -105,40 +101,31 @@ func TestExcessSearchesOfOneOrgAreRefused(t *testing.T) {
 	})
 }
 
-func TestFourFloodsOfLongSearchesLeaveAThreadAndHoldFewBuffers(t *testing.T) {
+func TestFourFloodsOfLongSearchesLeaveAProcessorAndHoldFewBuffers(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		s := newTestScheduler()
-		// No poll happens, as if other work kept a thread busy. A surplus slice then holds its slot without running.
 		ctx, cancel := context.WithCancel(t.Context())
-		var pollingCount atomic.Int64
-		s.waitForPoll = func() {
-			pollingCount.Add(1)
-			<-ctx.Done()
-		}
 		var clients sync.WaitGroup
-		maxRunningCount, maxStartedCount := 0, 0
+		defer clients.Wait()
+		defer cancel()
 		for number := range 200 {
 			clients.Go(func() { _, _ = runSearch(ctx, s, fmt.Sprint(number%4), time.Minute) })
-			time.Sleep(10*time.Millisecond + time.Microsecond)
-			if s.mutex.Lock(); number > 8 {
-				maxRunningCount, maxStartedCount = max(maxRunningCount, s.runningCount-int(pollingCount.Load())), max(maxStartedCount, countStartedTickets(s.orgs["0"]))
-			}
+			time.Sleep(60*time.Millisecond + time.Microsecond)
+			s.mutex.Lock()
+			runningCount, startedCount := s.runningCount, s.orgs["0"].startedCount
 			s.mutex.Unlock()
-			time.Sleep(50 * time.Millisecond)
-		}
-		cancel()
-		if clients.Wait(); maxRunningCount >= testCoreCount || maxStartedCount >= 3*testCoreCount {
-			t.Errorf("maxRunningCount=%d and maxStartedCount=%d with %d cores", maxRunningCount, maxStartedCount, testCoreCount)
+			// pressure.AddSpareProcessors relies on the first limit.
+			require.LessOrEqual(t, runningCount, testCoreCount+1)
+			require.LessOrEqual(t, startedCount, 2*testCoreCount)
 		}
 	})
 }
 
 func TestOneOrgUsesEveryIdleCoreAndLeavesASlot(t *testing.T) {
-	for _, searchDuration := range []time.Duration{time.Millisecond, 2 * longSearchTime} {
+	for _, searchDuration := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
 		fakeclock.RunTest(t, func(t *testing.T) {
 			s := newTestScheduler()
-			var pollCount, usedTime atomic.Int64
-			s.waitForPoll = func() { pollCount.Add(1) }
+			var usedTime atomic.Int64
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
 			var clients sync.WaitGroup
@@ -159,30 +146,8 @@ func TestOneOrgUsesEveryIdleCoreAndLeavesASlot(t *testing.T) {
 			require.Equal(t, time.Millisecond, time.Since(start))
 			clients.Wait()
 			require.GreaterOrEqual(t, time.Duration(usedTime.Load()), testCoreCount*5*time.Second*99/100)
-			require.GreaterOrEqual(t, pollCount.Load(), int64(5*time.Second/timeSlice)*9/10, "the network is polled in each time slice")
 		})
 	}
-}
-
-func TestOrgKeepsItsShareWhileNoThreadIsIdle(t *testing.T) {
-	fakeclock.RunTest(t, func(t *testing.T) {
-		s := newTestScheduler()
-		s.waitForPoll = func() { time.Sleep(10 * time.Millisecond) }
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		var usedTime atomic.Int64
-		var clients sync.WaitGroup
-		for range 4 * testCoreCount {
-			clients.Go(func() {
-				for ctx.Err() == nil {
-					used, _ := runSearch(ctx, s, "hot", time.Millisecond)
-					usedTime.Add(int64(used))
-				}
-			})
-		}
-		clients.Wait()
-		require.GreaterOrEqual(t, time.Duration(usedTime.Load()), testCoreCount*time.Second*3/4)
-	})
 }
 
 // Most searches take 1 ms, and one in 25 takes 15 ms. They need 95% of the organization's slots.
@@ -212,7 +177,7 @@ func TestSearchOfSeveralSlicesWaitsForItsOrgsQueueOnce(t *testing.T) {
 	})
 }
 
-func TestLongSearchesDelayAShortOneOfTheirOrgByOneTurn(t *testing.T) {
+func TestLongSearchesDelayAShortOneOfTheirOrgByOneSlice(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		s := newTestScheduler()
 		ctx, cancel := context.WithCancel(t.Context())
@@ -227,30 +192,33 @@ func TestLongSearchesDelayAShortOneOfTheirOrgByOneTurn(t *testing.T) {
 			start := time.Now()
 			_, err := runSearch(t.Context(), s, "org", 5*time.Millisecond)
 			require.NoError(t, err)
-			require.LessOrEqual(t, time.Since(start), longSearchTime+5*time.Millisecond)
+			require.LessOrEqual(t, time.Since(start), timeSlice+5*time.Millisecond)
 		}
 	})
 }
 
-func TestOrgLeavesCoresToIndexingThatLags(t *testing.T) {
+// One query in 50 is long, and those need as much time as all others together.
+func TestOverloadRefusesOnlyLongQueries(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
-		s := newTestScheduler()
-		ctx, cancel := context.WithCancel(t.Context())
+		const searchCount, utilization = 20_000, 1.3
+		s, random := newTestScheduler(), rand.New(rand.NewPCG(1, 1))
+		var refusedCount atomic.Int64
 		var clients sync.WaitGroup
-		defer clients.Wait()
-		defer cancel()
-		for range testCoreCount {
-			clients.Go(func() { _, _ = runSearch(ctx, s, "hot", time.Minute) })
+		for index := range searchCount {
+			time.Sleep(time.Duration(random.ExpFloat64() * float64(2*time.Millisecond) / testCoreCount / utilization))
+			clients.Go(func() {
+				if start := time.Now(); index%50 != 0 {
+					_, err := runSearch(t.Context(), s, "hot", time.Millisecond)
+					assert.NoError(t, err)
+					assert.Less(t, time.Since(start), 150*time.Millisecond)
+				} else if _, err := runQuery(t.Context(), s, "hot", 50*time.Millisecond, true); err != nil {
+					refusedCount.Add(1)
+				}
+			})
 		}
-		countRunning := func(delay time.Duration) int {
-			time.Sleep(delay + time.Microsecond)
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			return s.runningCount
-		}
-		require.Equal(t, testCoreCount, countRunning(timeSlice))
-		s.recordStaleView()
-		require.Equal(t, testCoreCount*3/4, countRunning(2*timeSlice))
-		require.Equal(t, testCoreCount, countRunning(staleViewLifetime))
+		clients.Wait()
+		// The excess work is that of 176 long queries. Refusals without regard to size would be 4,600.
+		require.Positive(t, refusedCount.Load())
+		require.LessOrEqual(t, refusedCount.Load(), int64(176))
 	})
 }

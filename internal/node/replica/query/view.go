@@ -155,9 +155,7 @@ func (c *call) pinViews(guessedID uint64) error {
 			maxWait := max(MaxFreshnessWait-time.Since(start), splitFreshnessWait-time.Since(v.SplitTime))
 			token := keyspace.Timestamp(c.reads[i].MinTimestamp)
 			v.View, err = v.generation.GetIndex(org).PinViewFrom(c.ctx, org, token, current.Clock, maxWait)
-			if v.Clock = cmp.Or(token, current.Clock); v.IsStale {
-				c.scheduler.recordStaleView()
-			}
+			v.Clock = cmp.Or(token, current.Clock)
 			if fault.IsInjected(fault.ScoreIndexedView) && token != 0 {
 				v.View = v.generation.GetIndex(org).RewindView(org, v.View)
 			}

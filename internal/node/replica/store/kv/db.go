@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -102,7 +101,7 @@ func getCacheBytes() int64 {
 
 func (d *DB) buildOptions() *pebble.Options {
 	config := d.config
-	compactionCount := max(1, runtime.GOMAXPROCS(0)/4)
+	compactionCount := max(1, pressure.GetCoreCount()/4)
 	options := &pebble.Options{
 		FS:                          d.filesystem,
 		Logger:                      logger{config.Logger},
