@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/document"
@@ -34,6 +35,8 @@ const (
 	maxTextPacingDelay       = 2 * time.Second
 	maxPermissionPacingDelay = 250 * time.Millisecond
 	maxRecordPacingInterval  = 100 * time.Millisecond
+	// Up to ordinaryEditsPerCore in each interval of applyState take a few percent of a node, whatever its latency.
+	ordinaryEditsPerCore = 10
 	// maxQueuedBytes bounds the cost of the waiting records of each limiter.
 	maxQueuedBytes = 256 << 20
 )
@@ -47,6 +50,9 @@ type requestLimiter struct {
 	aclLookups *admission.Limiter
 	pressure   *pressure.Controller
 	coreCount  int64
+	// editCount counts the small edits that were admitted since the last applyState. Only that method uses editShare.
+	editCount atomic.Int64
+	editShare int64
 }
 
 func newRequestLimiter(controller *pressure.Controller) *requestLimiter {
@@ -82,12 +88,18 @@ func (l *requestLimiter) applyState(state pressure.State) {
 			limiter.SetByteCapacity(max(int64(state.WindowBytes), pressure.MinWindowBytes))
 		}
 	}
-	if l.edits.HasWaiters() {
+	// Only one organization's share shrinks, and half of the least one waits for the next batch of edits. Ordinary traffic fills
+	// that share too if the machines are slow. It is then too small for the rate, which a flood is not.
+	if isOrdinary := l.editCount.Swap(0) < ordinaryEditsPerCore*l.coreCount; !l.edits.HasWaiters() {
+		l.editShare -= l.editShare / 8
+	} else if isOrdinary {
+		l.editShare *= 2
+	} else {
+		l.editShare /= 2
 		l.pressure.ReportWaitingEdits()
 	}
-	// Only one organization's share shrinks: a slow disk looks the same, and must not refuse ordinary traffic.
-	// Half of the least share waits for the next batch of edits.
-	l.edits.SetOrgRequestCount(min(max(int64(state.WindowBytes)/largeRecordBytes, 4*l.coreCount), 24*l.coreCount))
+	l.editShare = min(max(l.editShare, int64(state.WindowBytes)/largeRecordBytes, 4*l.coreCount), 24*l.coreCount)
+	l.edits.SetOrgRequestCount(l.editShare)
 }
 
 // estimateCost returns the work of a record, in bytes of text.
@@ -145,7 +157,9 @@ func (l *requestLimiter) admitRecord(ctx context.Context, operations []*pb.Opera
 		limiter = l.largeEdits
 	}
 	ticket, err := limiter.AcquireWithWork(ctx, operations[0].Org, cost, aclBytes)
-	if err == nil && limiter == l.bulk {
+	if err == nil && limiter == l.edits {
+		l.editCount.Add(1)
+	} else if err == nil && limiter == l.bulk {
 		l.pressure.PaceBulkWork(ctx, cost, maxTextPacingDelay)
 	} else if err == nil && limiter == l.largePermissions {
 		l.pressure.PaceBulkWork(ctx, cost, maxPermissionPacingDelay)
