@@ -37,7 +37,7 @@ func (w *yieldingWriter) Write(data []byte) (int, error) {
 // those have slept.
 func AddSpareProcessors() {
 	coreCount := GetCoreCount()
-	runtime.GOMAXPROCS(coreCount + 1 + max(1, coreCount/2))
+	runtime.GOMAXPROCS(coreCount + 1 + max(1, coreCount/4))
 }
 
 // yieldToPoller lets the runtime poll the network. With an idle processor it only wakes that one. A wait for its poll would take

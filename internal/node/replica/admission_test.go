@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,6 +53,36 @@ func TestSmallestWindowLimitsNoBatchOfPermissionChanges(t *testing.T) {
 		l.applyState(pressure.State{WindowBytes: 1})
 		require.Equal(t, 10, countAdmittedACLs(t, l, "acme", 200, 0, 10))
 	})
+}
+
+func TestSlowLogRefusesAFloodOfEditsButNoOrdinaryRate(t *testing.T) {
+	const latency, duration = 180 * time.Millisecond, 5 * time.Second
+	for editsPerCore, isFlood := range map[int64]bool{70: false, 1000: true} {
+		fakeclock.RunTest(t, func(t *testing.T) {
+			l := newRequestLimiter(pressure.New(vfs.Default, t.TempDir()))
+			var admittedCount, refusedCount atomic.Int64
+			var writers sync.WaitGroup
+			for start, stateTime := time.Now(), time.Now(); time.Since(start) < duration; time.Sleep(time.Second / time.Duration(editsPerCore*l.coreCount)) {
+				if !time.Now().Before(stateTime) {
+					l.applyState(pressure.State{WindowBytes: 1})
+					stateTime = stateTime.Add(100 * time.Millisecond)
+				}
+				writers.Go(func() {
+					release, err := l.admitRecord(t.Context(), []*pb.Operation{{Org: "acme"}}, changelog.ClassEdit, operationCostBytes, 0)
+					if err != nil {
+						refusedCount.Add(1)
+						return
+					}
+					admittedCount.Add(1)
+					time.Sleep(latency)
+					release()
+				})
+			}
+			writers.Wait()
+			require.Equal(t, isFlood, refusedCount.Load() > 0, "refusedCount=%d", refusedCount.Load())
+			require.Less(t, admittedCount.Load(), 5*140*l.coreCount)
+		})
+	}
 }
 
 func TestSearchesPaceOnlyBulkRecordsAndOnlyForAWhile(t *testing.T) {

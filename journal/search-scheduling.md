@@ -1,0 +1,34 @@
+# Which search runs next on a busy node, and which one is refused?
+
+## Problem
+
+At the full load [on 100 machines](full-size-spreading.md), the largest organization's queries waited 203 ms for a slot, and about 2,000 requests a second were refused.
+
+- **A saturated node left a core idle.** Its threads ran for 5.0 s a second and waited 2.5 s in the kernel's run queue, so all 8 processors of the Go scheduler were taken, beside 1.0 idle cores.
+  An organization's seventh and eighth search waited for a poll of the network, and so hardly ran.
+- **Refusals ignored the cost.** Paragraphs were 2% of the queries and half of the ranking time. Each refusal also lowered the routers' limit for the whole organization.
+- **Ten started paragraphs blocked every short search** of their organization, and fewer did so for 20 ms at a time.
+
+## Decision
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| How does the network get a thread? | `GOMAXPROCS` exceeds the slots. That deleted the surplus slices, the class of long searches and the pause after a stale view. | Threads of low priority for searches: each search would need a wake-up, and could hold a lock of the runtime. Not built. |
+| Order within an organization | Arrival plus four times the time used | Least time used first: a burst of equal searches would all end last. |
+| Who is refused? | Queries of 128 bytes or more, which are due only at their timeout | A learned cost: a node's mean over all organizations is too low for the one that saturates it. |
+
+On a fake clock at 1.3 times the capacity, with one query of 50 ms in 50, 149 of 20,000 were refused, and no short one (`TestOverloadRefusesOnlyLongQueries`). Shedding the same work regardless of size takes 4,600 refusals.
+
+## Real processes
+
+Three alternating runs on a quiet machine of 32 cores, with `GOMAXPROCS` of 1.5 P + 1. The product has a quarter of P less.
+
+| Measure | Before | After |
+| --- | --- | --- |
+| `expensive_queries`, other organizations: p50; p99, ms | 17 to 19; 58 to 77 | 5 to 6; 31 to 35 |
+| `four_searchers`, the same | 18 to 19; 63 to 73 | 14 to 15; 54 to 63 |
+| `hot` with 3 nodes of 4 cores and 3 organizations, 85% busy: p50; p99 | 12.7 to 13.3; 37 to 68 | **14.1 to 15.1;** 49 to 65 |
+| At 1.2 times that load | 15 to 19; 49 to 119 | 17 to 18; 56 to 65 |
+| The node's cores at 85% | 2.39 to 2.47 | **2.50 to 2.56** |
+
+So on a machine whose kernel leaves no core idle, the spare processors cost about 4% of a busy node's CPU time. These runs did not reach saturation.
