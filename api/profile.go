@@ -74,19 +74,23 @@ type CallProfile struct {
 	Error      string  `json:"error,omitempty"`
 	StartMS    float64 `json:"start_ms"`
 	DurationMS float64 `json:"duration_ms"`
-	// For CallAnswered, DurationMS is the sum of these: until the node's handler starts, in it, and until the router has the reply.
-	// An offset between the two clocks moves time between RequestMS and ReplyMS.
-	RequestMS  float64            `json:"request_ms,omitzero"`
-	NodeMS     float64            `json:"node_ms,omitzero"`
-	ReplyMS    float64            `json:"reply_ms,omitzero"`
-	Partitions []PartitionProfile `json:"partitions"`
+	// For CallAnswered, DurationMS is the sum of these: a first reply that the witnesses have refused, until the node's handler starts, in it,
+	// until the router has the reply, and the further wait for the witnesses. An offset between the two clocks moves time between RequestMS and ReplyMS.
+	RefusedMS float64 `json:"refused_ms,omitzero"`
+	RequestMS float64 `json:"request_ms,omitzero"`
+	NodeMS    float64 `json:"node_ms,omitzero"`
+	ReplyMS   float64 `json:"reply_ms,omitzero"`
+	WitnessMS float64 `json:"witness_ms,omitzero"`
+	// WitnessCallCount is the number of other voters that the router has asked, in place of the node's read barriers.
+	WitnessCallCount int                `json:"witness_call_count,omitzero"`
+	Partitions       []PartitionProfile `json:"partitions"`
 }
 
 // PartitionProfile is one partition's part of CallProfile.NodeMS. The barriers of a call overlap, and its runs may.
 type PartitionProfile struct {
 	ID uint32 `json:"id"`
 	// BarrierMS is the wait until the replica had applied every acknowledged write. Voter is the address of the
-	// voter whose reply came last. Both are absent if an earlier round made that unnecessary.
+	// voter whose reply came last. Both are absent if witnesses or an earlier round made that unnecessary.
 	BarrierMS float64 `json:"barrier_ms,omitzero"`
 	Voter     string  `json:"voter,omitempty"`
 	// IndexMS is the time for indexing recent edits.
@@ -95,6 +99,6 @@ type PartitionProfile struct {
 	QueueMS float64 `json:"queue_ms,omitzero"`
 	// RunMS is the search itself, including disk reads and waits for memory.
 	RunMS float64 `json:"run_ms,omitzero"`
-	// ConfirmationMS is the wait until a majority had applied the later writes that the search may have seen.
+	// ConfirmationMS is the wait until the other replicas had applied the recent writes that the answer depends on.
 	ConfirmationMS float64 `json:"confirmation_ms,omitzero"`
 }

@@ -44,6 +44,7 @@ func newRouterCommand() *cobra.Command {
 	command.Flags().BoolVar(&config.AllowsPlainHTTP, "allow-plain-http", false, "listen beyond loopback without TLS, as behind a proxy that ends TLS")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	command.MarkFlagsMutuallyExclusive("tls-cert", "allow-plain-http")
+	command.Flags().BoolVar(&config.UsesReadBarriers, "read-barriers", false, "add a round trip to each search, in exchange for fewer messages and faster writes")
 	command.Flags().DurationVar(&config.SlowSearchThreshold, "slow-search", router.DefaultSlowSearchThreshold,
 		"log the profiles of searches that take this long, about one a second at most; 0 disables that")
 	return command

@@ -25,6 +25,9 @@ const (
 	SkipSelfAudit         Bug = "skip-self-audit"
 	TrustGuessedUser      Bug = "trust-guessed-user"
 	ScoreIndexedView      Bug = "score-indexed-view"
+	IgnoreAwaitedMembers  Bug = "ignore-awaited-members"
+	IgnoreWitnessBounds   Bug = "ignore-witness-bounds"
+	IgnoreRecentWrites    Bug = "ignore-recent-writes"
 )
 
 // Defects that the gate must detect. The first three affect generations that are not active.

@@ -21,6 +21,95 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type BoundsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PartitionIds  []uint32               `protobuf:"varint,1,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BoundsRequest) Reset() {
+	*x = BoundsRequest{}
+	mi := &file_query_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BoundsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BoundsRequest) ProtoMessage() {}
+
+func (x *BoundsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BoundsRequest.ProtoReflect.Descriptor instead.
+func (*BoundsRequest) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *BoundsRequest) GetPartitionIds() []uint32 {
+	if x != nil {
+		return x.PartitionIds
+	}
+	return nil
+}
+
+type BoundsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each partition.
+	Reports       []*ReplicaReport `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BoundsResponse) Reset() {
+	*x = BoundsResponse{}
+	mi := &file_query_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BoundsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BoundsResponse) ProtoMessage() {}
+
+func (x *BoundsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BoundsResponse.ProtoReflect.Descriptor instead.
+func (*BoundsResponse) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BoundsResponse) GetReports() []*ReplicaReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
 // The counts that scores depend on. Statistics of disjoint ranges add element by element.
 type Statistics struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -43,7 +132,7 @@ type Statistics struct {
 
 func (x *Statistics) Reset() {
 	*x = Statistics{}
-	mi := &file_query_proto_msgTypes[0]
+	mi := &file_query_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -55,7 +144,7 @@ func (x *Statistics) String() string {
 func (*Statistics) ProtoMessage() {}
 
 func (x *Statistics) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[0]
+	mi := &file_query_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -68,7 +157,7 @@ func (x *Statistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statistics.ProtoReflect.Descriptor instead.
 func (*Statistics) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{0}
+	return file_query_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Statistics) GetDocumentCount() uint64 {
@@ -148,7 +237,7 @@ type SearchAfter struct {
 
 func (x *SearchAfter) Reset() {
 	*x = SearchAfter{}
-	mi := &file_query_proto_msgTypes[1]
+	mi := &file_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +249,7 @@ func (x *SearchAfter) String() string {
 func (*SearchAfter) ProtoMessage() {}
 
 func (x *SearchAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[1]
+	mi := &file_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +262,7 @@ func (x *SearchAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchAfter.ProtoReflect.Descriptor instead.
 func (*SearchAfter) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{1}
+	return file_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SearchAfter) GetScore() float64 {
@@ -217,7 +306,7 @@ type Sort struct {
 
 func (x *Sort) Reset() {
 	*x = Sort{}
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +318,7 @@ func (x *Sort) String() string {
 func (*Sort) ProtoMessage() {}
 
 func (x *Sort) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +331,7 @@ func (x *Sort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sort.ProtoReflect.Descriptor instead.
 func (*Sort) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{2}
+	return file_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Sort) GetAttribute() string {
@@ -322,14 +411,16 @@ type SearchRequest struct {
 	// The cluster version by whose rules every replica parses, scores and sorts: that of the router's map at the first page. 0 means 1.
 	QueryVersion uint32 `protobuf:"varint,124,opt,name=query_version,json=queryVersion,proto3" json:"query_version,omitempty"`
 	// Asks for Statistics.terms.
-	ListsTerms    bool `protobuf:"varint,24,opt,name=lists_terms,json=listsTerms,proto3" json:"lists_terms,omitempty"`
+	ListsTerms bool `protobuf:"varint,24,opt,name=lists_terms,json=listsTerms,proto3" json:"lists_terms,omitempty"`
+	// Only for the call Search, as in PartitionRead.
+	IsWitnessed   bool `protobuf:"varint,25,opt,name=is_witnessed,json=isWitnessed,proto3" json:"is_witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +432,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +445,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{3}
+	return file_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SearchRequest) GetPartitionId() uint32 {
@@ -581,6 +672,13 @@ func (x *SearchRequest) GetListsTerms() bool {
 	return false
 }
 
+func (x *SearchRequest) GetIsWitnessed() bool {
+	if x != nil {
+		return x.IsWitnessed
+	}
+	return false
+}
+
 // An immutable stored text, and the byte range of its body in which a match starts.
 type TextReference struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -596,7 +694,7 @@ type TextReference struct {
 
 func (x *TextReference) Reset() {
 	*x = TextReference{}
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +706,7 @@ func (x *TextReference) String() string {
 func (*TextReference) ProtoMessage() {}
 
 func (x *TextReference) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +719,7 @@ func (x *TextReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextReference.ProtoReflect.Descriptor instead.
 func (*TextReference) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{4}
+	return file_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TextReference) GetDocumentHash() uint64 {
@@ -678,7 +776,7 @@ type HitText struct {
 
 func (x *HitText) Reset() {
 	*x = HitText{}
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +788,7 @@ func (x *HitText) String() string {
 func (*HitText) ProtoMessage() {}
 
 func (x *HitText) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +801,7 @@ func (x *HitText) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HitText.ProtoReflect.Descriptor instead.
 func (*HitText) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{5}
+	return file_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HitText) GetTitle() string {
@@ -777,7 +875,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +887,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +900,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{6}
+	return file_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hit) GetId() string {
@@ -880,7 +978,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +990,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1003,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{7}
+	return file_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Facet) GetValues() [][]byte {
@@ -972,13 +1070,15 @@ type SearchResponse struct {
 	Principals *Principals `protobuf:"bytes,24,opt,name=principals,proto3" json:"principals,omitempty"`
 	// With principals, those after ScoreRequest.copy_timestamp, unless that is 0 or the replica no longer has them.
 	MembershipChanges *MembershipList `protobuf:"bytes,25,opt,name=membership_changes,json=membershipChanges,proto3" json:"membership_changes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only in the reply to Score: the organization's writes up to this position are confirmed.
+	ConfirmedTimestamp uint64 `protobuf:"fixed64,26,opt,name=confirmed_timestamp,json=confirmedTimestamp,proto3" json:"confirmed_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1090,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1103,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{8}
+	return file_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SearchResponse) GetRange() *KeyRange {
@@ -1188,6 +1288,13 @@ func (x *SearchResponse) GetMembershipChanges() *MembershipList {
 	return nil
 }
 
+func (x *SearchResponse) GetConfirmedTimestamp() uint64 {
+	if x != nil {
+		return x.ConfirmedTimestamp
+	}
+	return 0
+}
+
 type PartitionRead struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -1195,13 +1302,15 @@ type PartitionRead struct {
 	MinTimestamp uint64 `protobuf:"fixed64,2,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	// If not 0, Score omits the documents that were written after this position.
 	MaxWriteTimestamp uint64 `protobuf:"fixed64,3,opt,name=max_write_timestamp,json=maxWriteTimestamp,proto3" json:"max_write_timestamp,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The router asks other voters for their bounds, so the replica may return a PartitionTimings.reader in place of passing a read barrier.
+	IsWitnessed   bool `protobuf:"varint,4,opt,name=is_witnessed,json=isWitnessed,proto3" json:"is_witnessed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionRead) Reset() {
 	*x = PartitionRead{}
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1322,7 @@ func (x *PartitionRead) String() string {
 func (*PartitionRead) ProtoMessage() {}
 
 func (x *PartitionRead) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1335,7 @@ func (x *PartitionRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRead.ProtoReflect.Descriptor instead.
 func (*PartitionRead) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{9}
+	return file_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PartitionRead) GetPartitionId() uint32 {
@@ -1250,6 +1359,13 @@ func (x *PartitionRead) GetMaxWriteTimestamp() uint64 {
 	return 0
 }
 
+func (x *PartitionRead) GetIsWitnessed() bool {
+	if x != nil {
+		return x.IsWitnessed
+	}
+	return false
+}
+
 type StatisticsRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Partitions []*PartitionRead       `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
@@ -1268,7 +1384,7 @@ type StatisticsRequest struct {
 
 func (x *StatisticsRequest) Reset() {
 	*x = StatisticsRequest{}
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1396,7 @@ func (x *StatisticsRequest) String() string {
 func (*StatisticsRequest) ProtoMessage() {}
 
 func (x *StatisticsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1409,7 @@ func (x *StatisticsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticsRequest.ProtoReflect.Descriptor instead.
 func (*StatisticsRequest) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{10}
+	return file_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StatisticsRequest) GetPartitions() []*PartitionRead {
@@ -1367,7 +1483,7 @@ type PartitionStatistics struct {
 
 func (x *PartitionStatistics) Reset() {
 	*x = PartitionStatistics{}
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1495,7 @@ func (x *PartitionStatistics) String() string {
 func (*PartitionStatistics) ProtoMessage() {}
 
 func (x *PartitionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1508,7 @@ func (x *PartitionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatistics.ProtoReflect.Descriptor instead.
 func (*PartitionStatistics) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{11}
+	return file_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PartitionStatistics) GetRange() *KeyRange {
@@ -1489,7 +1605,7 @@ type StatisticsResponse struct {
 
 func (x *StatisticsResponse) Reset() {
 	*x = StatisticsResponse{}
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1617,7 @@ func (x *StatisticsResponse) String() string {
 func (*StatisticsResponse) ProtoMessage() {}
 
 func (x *StatisticsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1630,7 @@ func (x *StatisticsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticsResponse.ProtoReflect.Descriptor instead.
 func (*StatisticsResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{12}
+	return file_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StatisticsResponse) GetAnswers() []*PartitionStatistics {
@@ -1558,7 +1674,7 @@ type ScoreRequest struct {
 
 func (x *ScoreRequest) Reset() {
 	*x = ScoreRequest{}
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1686,7 @@ func (x *ScoreRequest) String() string {
 func (*ScoreRequest) ProtoMessage() {}
 
 func (x *ScoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1699,7 @@ func (x *ScoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScoreRequest.ProtoReflect.Descriptor instead.
 func (*ScoreRequest) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{13}
+	return file_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScoreRequest) GetPartitions() []*PartitionRead {
@@ -1667,7 +1783,7 @@ type CopyHomeRequest struct {
 
 func (x *CopyHomeRequest) Reset() {
 	*x = CopyHomeRequest{}
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1795,7 @@ func (x *CopyHomeRequest) String() string {
 func (*CopyHomeRequest) ProtoMessage() {}
 
 func (x *CopyHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1808,7 @@ func (x *CopyHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyHomeRequest.ProtoReflect.Descriptor instead.
 func (*CopyHomeRequest) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{14}
+	return file_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CopyHomeRequest) GetPartitionId() uint32 {
@@ -1722,7 +1838,7 @@ type HomeCopy struct {
 
 func (x *HomeCopy) Reset() {
 	*x = HomeCopy{}
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1850,7 @@ func (x *HomeCopy) String() string {
 func (*HomeCopy) ProtoMessage() {}
 
 func (x *HomeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1863,7 @@ func (x *HomeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeCopy.ProtoReflect.Descriptor instead.
 func (*HomeCopy) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{15}
+	return file_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HomeCopy) GetTable() *StatisticsTable {
@@ -1783,7 +1899,7 @@ type MembershipList struct {
 
 func (x *MembershipList) Reset() {
 	*x = MembershipList{}
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1911,7 @@ func (x *MembershipList) String() string {
 func (*MembershipList) ProtoMessage() {}
 
 func (x *MembershipList) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1924,7 @@ func (x *MembershipList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipList.ProtoReflect.Descriptor instead.
 func (*MembershipList) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{16}
+	return file_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MembershipList) GetEntries() []*MembershipEntry {
@@ -1837,7 +1953,7 @@ type MembershipEntry struct {
 
 func (x *MembershipEntry) Reset() {
 	*x = MembershipEntry{}
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1965,7 @@ func (x *MembershipEntry) String() string {
 func (*MembershipEntry) ProtoMessage() {}
 
 func (x *MembershipEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1978,7 @@ func (x *MembershipEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipEntry.ProtoReflect.Descriptor instead.
 func (*MembershipEntry) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{17}
+	return file_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MembershipEntry) GetMember() string {
@@ -1898,7 +2014,7 @@ type PageSample struct {
 
 func (x *PageSample) Reset() {
 	*x = PageSample{}
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2026,7 @@ func (x *PageSample) String() string {
 func (*PageSample) ProtoMessage() {}
 
 func (x *PageSample) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2039,7 @@ func (x *PageSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageSample.ProtoReflect.Descriptor instead.
 func (*PageSample) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{18}
+	return file_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PageSample) GetKeyShare() float64 {
@@ -1950,7 +2066,7 @@ type ScoreResponse struct {
 
 func (x *ScoreResponse) Reset() {
 	*x = ScoreResponse{}
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2078,7 @@ func (x *ScoreResponse) String() string {
 func (*ScoreResponse) ProtoMessage() {}
 
 func (x *ScoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2091,7 @@ func (x *ScoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScoreResponse.ProtoReflect.Descriptor instead.
 func (*ScoreResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{19}
+	return file_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScoreResponse) GetAnswers() []*SearchResponse {
@@ -2004,7 +2120,7 @@ type TextRead struct {
 
 func (x *TextRead) Reset() {
 	*x = TextRead{}
-	mi := &file_query_proto_msgTypes[20]
+	mi := &file_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2132,7 @@ func (x *TextRead) String() string {
 func (*TextRead) ProtoMessage() {}
 
 func (x *TextRead) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[20]
+	mi := &file_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2145,7 @@ func (x *TextRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextRead.ProtoReflect.Descriptor instead.
 func (*TextRead) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{20}
+	return file_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TextRead) GetPartitionId() uint32 {
@@ -2065,7 +2181,7 @@ type FetchTextsRequest struct {
 
 func (x *FetchTextsRequest) Reset() {
 	*x = FetchTextsRequest{}
-	mi := &file_query_proto_msgTypes[21]
+	mi := &file_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2193,7 @@ func (x *FetchTextsRequest) String() string {
 func (*FetchTextsRequest) ProtoMessage() {}
 
 func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[21]
+	mi := &file_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2206,7 @@ func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchTextsRequest.ProtoReflect.Descriptor instead.
 func (*FetchTextsRequest) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{21}
+	return file_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FetchTextsRequest) GetPartitions() []*TextRead {
@@ -2125,7 +2241,7 @@ type PartitionTexts struct {
 
 func (x *PartitionTexts) Reset() {
 	*x = PartitionTexts{}
-	mi := &file_query_proto_msgTypes[22]
+	mi := &file_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2253,7 @@ func (x *PartitionTexts) String() string {
 func (*PartitionTexts) ProtoMessage() {}
 
 func (x *PartitionTexts) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[22]
+	mi := &file_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2266,7 @@ func (x *PartitionTexts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionTexts.ProtoReflect.Descriptor instead.
 func (*PartitionTexts) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{22}
+	return file_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PartitionTexts) GetTexts() []*HitText {
@@ -2177,7 +2293,7 @@ type FetchTextsResponse struct {
 
 func (x *FetchTextsResponse) Reset() {
 	*x = FetchTextsResponse{}
-	mi := &file_query_proto_msgTypes[23]
+	mi := &file_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2305,7 @@ func (x *FetchTextsResponse) String() string {
 func (*FetchTextsResponse) ProtoMessage() {}
 
 func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[23]
+	mi := &file_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2318,7 @@ func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchTextsResponse.ProtoReflect.Descriptor instead.
 func (*FetchTextsResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{23}
+	return file_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FetchTextsResponse) GetAnswers() []*PartitionTexts {
@@ -2224,7 +2340,11 @@ var File_query_proto protoreflect.FileDescriptor
 const file_query_proto_rawDesc = "" +
 	"\n" +
 	"\vquery.proto\x12\fgenswitch.v1\x1a\n" +
-	"data.proto\x1a\x0fexpansion.proto\x1a\rlisting.proto\x1a\frecord.proto\x1a\rtimings.proto\"\xee\x02\n" +
+	"data.proto\x1a\x0fexpansion.proto\x1a\rlisting.proto\x1a\frecord.proto\x1a\rtimings.proto\"4\n" +
+	"\rBoundsRequest\x12#\n" +
+	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"G\n" +
+	"\x0eBoundsResponse\x125\n" +
+	"\areports\x18\x01 \x03(\v2\x1b.genswitch.v1.ReplicaReportR\areports\"\xee\x02\n" +
 	"\n" +
 	"Statistics\x12%\n" +
 	"\x0edocument_count\x18\x01 \x01(\x04R\rdocumentCount\x12*\n" +
@@ -2247,7 +2367,7 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"descending\x18\x02 \x01(\bR\n" +
 	"descending\x12&\n" +
-	"\x04then\x18\x03 \x01(\v2\x12.genswitch.v1.SortR\x04then\"\xfc\b\n" +
+	"\x04then\x18\x03 \x01(\v2\x12.genswitch.v1.SortR\x04then\"\x9f\t\n" +
 	"\rSearchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
@@ -2289,7 +2409,8 @@ const file_query_proto_rawDesc = "" +
 	"\x12max_sampled_groups\x18u \x01(\rR\x10maxSampledGroups\x12#\n" +
 	"\rquery_version\x18| \x01(\rR\fqueryVersion\x12\x1f\n" +
 	"\vlists_terms\x18\x18 \x01(\bR\n" +
-	"listsTermsJ\x04\b\x0f\x10\x10\"\xc3\x01\n" +
+	"listsTerms\x12!\n" +
+	"\fis_witnessed\x18\x19 \x01(\bR\visWitnessedJ\x04\b\x0f\x10\x10\"\xc3\x01\n" +
 	"\rTextReference\x12#\n" +
 	"\rdocument_hash\x18\x01 \x01(\x06R\fdocumentHash\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
@@ -2323,7 +2444,7 @@ const file_query_proto_rawDesc = "" +
 	"\x05group\x18s \x01(\x06R\x05group\"7\n" +
 	"\x05Facet\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xa8\t\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xd9\t\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -2356,12 +2477,14 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"principals\x18\x18 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
 	"principals\x12K\n" +
-	"\x12membership_changes\x18\x19 \x01(\v2\x1c.genswitch.v1.MembershipListR\x11membershipChangesB\x17\n" +
-	"\x15_membership_timestamp\"\x87\x01\n" +
+	"\x12membership_changes\x18\x19 \x01(\v2\x1c.genswitch.v1.MembershipListR\x11membershipChanges\x12/\n" +
+	"\x13confirmed_timestamp\x18\x1a \x01(\x06R\x12confirmedTimestampB\x17\n" +
+	"\x15_membership_timestamp\"\xaa\x01\n" +
 	"\rPartitionRead\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x06R\fminTimestamp\x12.\n" +
-	"\x13max_write_timestamp\x18\x03 \x01(\x06R\x11maxWriteTimestamp\"\xce\x02\n" +
+	"\x13max_write_timestamp\x18\x03 \x01(\x06R\x11maxWriteTimestamp\x12!\n" +
+	"\fis_witnessed\x18\x04 \x01(\bR\visWitnessed\"\xce\x02\n" +
 	"\x11StatisticsRequest\x12;\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1b.genswitch.v1.PartitionReadR\n" +
@@ -2456,14 +2579,15 @@ const file_query_proto_rawDesc = "" +
 	"principals\"z\n" +
 	"\x12FetchTextsResponse\x126\n" +
 	"\aanswers\x18\x01 \x03(\v2\x1c.genswitch.v1.PartitionTextsR\aanswers\x12,\n" +
-	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node2\xfa\x02\n" +
+	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node2\xc2\x03\n" +
 	"\x05Query\x12C\n" +
 	"\x06Search\x12\x1b.genswitch.v1.SearchRequest\x1a\x1c.genswitch.v1.SearchResponse\x12V\n" +
 	"\x11CollectStatistics\x12\x1f.genswitch.v1.StatisticsRequest\x1a .genswitch.v1.StatisticsResponse\x12@\n" +
 	"\x05Score\x12\x1a.genswitch.v1.ScoreRequest\x1a\x1b.genswitch.v1.ScoreResponse\x12O\n" +
 	"\n" +
 	"FetchTexts\x12\x1f.genswitch.v1.FetchTextsRequest\x1a .genswitch.v1.FetchTextsResponse\x12A\n" +
-	"\bCopyHome\x12\x1d.genswitch.v1.CopyHomeRequest\x1a\x16.genswitch.v1.HomeCopyB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\bCopyHome\x12\x1d.genswitch.v1.CopyHomeRequest\x1a\x16.genswitch.v1.HomeCopy\x12F\n" +
+	"\tGetBounds\x12\x1b.genswitch.v1.BoundsRequest\x1a\x1c.genswitch.v1.BoundsResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_query_proto_rawDescOnce sync.Once
@@ -2477,106 +2601,112 @@ func file_query_proto_rawDescGZIP() []byte {
 	return file_query_proto_rawDescData
 }
 
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_query_proto_goTypes = []any{
-	(*Statistics)(nil),          // 0: genswitch.v1.Statistics
-	(*SearchAfter)(nil),         // 1: genswitch.v1.SearchAfter
-	(*Sort)(nil),                // 2: genswitch.v1.Sort
-	(*SearchRequest)(nil),       // 3: genswitch.v1.SearchRequest
-	(*TextReference)(nil),       // 4: genswitch.v1.TextReference
-	(*HitText)(nil),             // 5: genswitch.v1.HitText
-	(*Hit)(nil),                 // 6: genswitch.v1.Hit
-	(*Facet)(nil),               // 7: genswitch.v1.Facet
-	(*SearchResponse)(nil),      // 8: genswitch.v1.SearchResponse
-	(*PartitionRead)(nil),       // 9: genswitch.v1.PartitionRead
-	(*StatisticsRequest)(nil),   // 10: genswitch.v1.StatisticsRequest
-	(*PartitionStatistics)(nil), // 11: genswitch.v1.PartitionStatistics
-	(*StatisticsResponse)(nil),  // 12: genswitch.v1.StatisticsResponse
-	(*ScoreRequest)(nil),        // 13: genswitch.v1.ScoreRequest
-	(*CopyHomeRequest)(nil),     // 14: genswitch.v1.CopyHomeRequest
-	(*HomeCopy)(nil),            // 15: genswitch.v1.HomeCopy
-	(*MembershipList)(nil),      // 16: genswitch.v1.MembershipList
-	(*MembershipEntry)(nil),     // 17: genswitch.v1.MembershipEntry
-	(*PageSample)(nil),          // 18: genswitch.v1.PageSample
-	(*ScoreResponse)(nil),       // 19: genswitch.v1.ScoreResponse
-	(*TextRead)(nil),            // 20: genswitch.v1.TextRead
-	(*FetchTextsRequest)(nil),   // 21: genswitch.v1.FetchTextsRequest
-	(*PartitionTexts)(nil),      // 22: genswitch.v1.PartitionTexts
-	(*FetchTextsResponse)(nil),  // 23: genswitch.v1.FetchTextsResponse
-	(*Expansion)(nil),           // 24: genswitch.v1.Expansion
-	(*RangeFacet)(nil),          // 25: genswitch.v1.RangeFacet
-	(*Passage)(nil),             // 26: genswitch.v1.Passage
-	(*KeyRange)(nil),            // 27: genswitch.v1.KeyRange
-	(*NodeReport)(nil),          // 28: genswitch.v1.NodeReport
-	(*RangeCounts)(nil),         // 29: genswitch.v1.RangeCounts
-	(*GroupSample)(nil),         // 30: genswitch.v1.GroupSample
-	(*Principals)(nil),          // 31: genswitch.v1.Principals
-	(*CandidateRequest)(nil),    // 32: genswitch.v1.CandidateRequest
-	(*Correction)(nil),          // 33: genswitch.v1.Correction
-	(*StatisticsTable)(nil),     // 34: genswitch.v1.StatisticsTable
+	(*BoundsRequest)(nil),       // 0: genswitch.v1.BoundsRequest
+	(*BoundsResponse)(nil),      // 1: genswitch.v1.BoundsResponse
+	(*Statistics)(nil),          // 2: genswitch.v1.Statistics
+	(*SearchAfter)(nil),         // 3: genswitch.v1.SearchAfter
+	(*Sort)(nil),                // 4: genswitch.v1.Sort
+	(*SearchRequest)(nil),       // 5: genswitch.v1.SearchRequest
+	(*TextReference)(nil),       // 6: genswitch.v1.TextReference
+	(*HitText)(nil),             // 7: genswitch.v1.HitText
+	(*Hit)(nil),                 // 8: genswitch.v1.Hit
+	(*Facet)(nil),               // 9: genswitch.v1.Facet
+	(*SearchResponse)(nil),      // 10: genswitch.v1.SearchResponse
+	(*PartitionRead)(nil),       // 11: genswitch.v1.PartitionRead
+	(*StatisticsRequest)(nil),   // 12: genswitch.v1.StatisticsRequest
+	(*PartitionStatistics)(nil), // 13: genswitch.v1.PartitionStatistics
+	(*StatisticsResponse)(nil),  // 14: genswitch.v1.StatisticsResponse
+	(*ScoreRequest)(nil),        // 15: genswitch.v1.ScoreRequest
+	(*CopyHomeRequest)(nil),     // 16: genswitch.v1.CopyHomeRequest
+	(*HomeCopy)(nil),            // 17: genswitch.v1.HomeCopy
+	(*MembershipList)(nil),      // 18: genswitch.v1.MembershipList
+	(*MembershipEntry)(nil),     // 19: genswitch.v1.MembershipEntry
+	(*PageSample)(nil),          // 20: genswitch.v1.PageSample
+	(*ScoreResponse)(nil),       // 21: genswitch.v1.ScoreResponse
+	(*TextRead)(nil),            // 22: genswitch.v1.TextRead
+	(*FetchTextsRequest)(nil),   // 23: genswitch.v1.FetchTextsRequest
+	(*PartitionTexts)(nil),      // 24: genswitch.v1.PartitionTexts
+	(*FetchTextsResponse)(nil),  // 25: genswitch.v1.FetchTextsResponse
+	(*ReplicaReport)(nil),       // 26: genswitch.v1.ReplicaReport
+	(*Expansion)(nil),           // 27: genswitch.v1.Expansion
+	(*RangeFacet)(nil),          // 28: genswitch.v1.RangeFacet
+	(*Passage)(nil),             // 29: genswitch.v1.Passage
+	(*KeyRange)(nil),            // 30: genswitch.v1.KeyRange
+	(*NodeReport)(nil),          // 31: genswitch.v1.NodeReport
+	(*RangeCounts)(nil),         // 32: genswitch.v1.RangeCounts
+	(*GroupSample)(nil),         // 33: genswitch.v1.GroupSample
+	(*Principals)(nil),          // 34: genswitch.v1.Principals
+	(*CandidateRequest)(nil),    // 35: genswitch.v1.CandidateRequest
+	(*Correction)(nil),          // 36: genswitch.v1.Correction
+	(*StatisticsTable)(nil),     // 37: genswitch.v1.StatisticsTable
 }
 var file_query_proto_depIdxs = []int32{
-	24, // 0: genswitch.v1.Statistics.expansion:type_name -> genswitch.v1.Expansion
-	2,  // 1: genswitch.v1.Sort.then:type_name -> genswitch.v1.Sort
-	24, // 2: genswitch.v1.SearchRequest.expansion:type_name -> genswitch.v1.Expansion
-	0,  // 3: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
-	1,  // 4: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
-	2,  // 5: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
-	25, // 6: genswitch.v1.SearchRequest.range_facets:type_name -> genswitch.v1.RangeFacet
-	26, // 7: genswitch.v1.HitText.passages:type_name -> genswitch.v1.Passage
-	4,  // 8: genswitch.v1.Hit.reference:type_name -> genswitch.v1.TextReference
-	5,  // 9: genswitch.v1.Hit.text:type_name -> genswitch.v1.HitText
-	27, // 10: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
-	6,  // 11: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
-	0,  // 12: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
-	28, // 13: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
-	7,  // 14: genswitch.v1.SearchResponse.facets:type_name -> genswitch.v1.Facet
-	29, // 15: genswitch.v1.SearchResponse.range_counts:type_name -> genswitch.v1.RangeCounts
-	30, // 16: genswitch.v1.SearchResponse.group_sample:type_name -> genswitch.v1.GroupSample
-	31, // 17: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
-	16, // 18: genswitch.v1.SearchResponse.membership_changes:type_name -> genswitch.v1.MembershipList
-	9,  // 19: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 20: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
-	32, // 21: genswitch.v1.StatisticsRequest.candidates:type_name -> genswitch.v1.CandidateRequest
-	31, // 22: genswitch.v1.StatisticsRequest.principals:type_name -> genswitch.v1.Principals
-	27, // 23: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
-	0,  // 24: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
-	31, // 25: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
-	33, // 26: genswitch.v1.PartitionStatistics.corrections:type_name -> genswitch.v1.Correction
-	11, // 27: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
-	28, // 28: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
-	9,  // 29: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 30: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
-	31, // 31: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
-	18, // 32: genswitch.v1.ScoreRequest.sample:type_name -> genswitch.v1.PageSample
-	3,  // 33: genswitch.v1.CopyHomeRequest.search:type_name -> genswitch.v1.SearchRequest
-	34, // 34: genswitch.v1.HomeCopy.table:type_name -> genswitch.v1.StatisticsTable
-	16, // 35: genswitch.v1.HomeCopy.memberships:type_name -> genswitch.v1.MembershipList
-	17, // 36: genswitch.v1.MembershipList.entries:type_name -> genswitch.v1.MembershipEntry
-	8,  // 37: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
-	28, // 38: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
-	4,  // 39: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
-	20, // 40: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
-	3,  // 41: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
-	5,  // 42: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
-	31, // 43: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
-	22, // 44: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
-	28, // 45: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
-	3,  // 46: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
-	10, // 47: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
-	13, // 48: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
-	21, // 49: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
-	14, // 50: genswitch.v1.Query.CopyHome:input_type -> genswitch.v1.CopyHomeRequest
-	8,  // 51: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
-	12, // 52: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
-	19, // 53: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
-	23, // 54: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	15, // 55: genswitch.v1.Query.CopyHome:output_type -> genswitch.v1.HomeCopy
-	51, // [51:56] is the sub-list for method output_type
-	46, // [46:51] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	26, // 0: genswitch.v1.BoundsResponse.reports:type_name -> genswitch.v1.ReplicaReport
+	27, // 1: genswitch.v1.Statistics.expansion:type_name -> genswitch.v1.Expansion
+	4,  // 2: genswitch.v1.Sort.then:type_name -> genswitch.v1.Sort
+	27, // 3: genswitch.v1.SearchRequest.expansion:type_name -> genswitch.v1.Expansion
+	2,  // 4: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
+	3,  // 5: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
+	4,  // 6: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
+	28, // 7: genswitch.v1.SearchRequest.range_facets:type_name -> genswitch.v1.RangeFacet
+	29, // 8: genswitch.v1.HitText.passages:type_name -> genswitch.v1.Passage
+	6,  // 9: genswitch.v1.Hit.reference:type_name -> genswitch.v1.TextReference
+	7,  // 10: genswitch.v1.Hit.text:type_name -> genswitch.v1.HitText
+	30, // 11: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
+	8,  // 12: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
+	2,  // 13: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
+	31, // 14: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
+	9,  // 15: genswitch.v1.SearchResponse.facets:type_name -> genswitch.v1.Facet
+	32, // 16: genswitch.v1.SearchResponse.range_counts:type_name -> genswitch.v1.RangeCounts
+	33, // 17: genswitch.v1.SearchResponse.group_sample:type_name -> genswitch.v1.GroupSample
+	34, // 18: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
+	18, // 19: genswitch.v1.SearchResponse.membership_changes:type_name -> genswitch.v1.MembershipList
+	11, // 20: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	5,  // 21: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
+	35, // 22: genswitch.v1.StatisticsRequest.candidates:type_name -> genswitch.v1.CandidateRequest
+	34, // 23: genswitch.v1.StatisticsRequest.principals:type_name -> genswitch.v1.Principals
+	30, // 24: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
+	2,  // 25: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
+	34, // 26: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
+	36, // 27: genswitch.v1.PartitionStatistics.corrections:type_name -> genswitch.v1.Correction
+	13, // 28: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
+	31, // 29: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
+	11, // 30: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	5,  // 31: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
+	34, // 32: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
+	20, // 33: genswitch.v1.ScoreRequest.sample:type_name -> genswitch.v1.PageSample
+	5,  // 34: genswitch.v1.CopyHomeRequest.search:type_name -> genswitch.v1.SearchRequest
+	37, // 35: genswitch.v1.HomeCopy.table:type_name -> genswitch.v1.StatisticsTable
+	18, // 36: genswitch.v1.HomeCopy.memberships:type_name -> genswitch.v1.MembershipList
+	19, // 37: genswitch.v1.MembershipList.entries:type_name -> genswitch.v1.MembershipEntry
+	10, // 38: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
+	31, // 39: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
+	6,  // 40: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
+	22, // 41: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
+	5,  // 42: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
+	7,  // 43: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
+	34, // 44: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
+	24, // 45: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
+	31, // 46: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
+	5,  // 47: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
+	12, // 48: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
+	15, // 49: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
+	23, // 50: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
+	16, // 51: genswitch.v1.Query.CopyHome:input_type -> genswitch.v1.CopyHomeRequest
+	0,  // 52: genswitch.v1.Query.GetBounds:input_type -> genswitch.v1.BoundsRequest
+	10, // 53: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
+	14, // 54: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
+	21, // 55: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
+	25, // 56: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	17, // 57: genswitch.v1.Query.CopyHome:output_type -> genswitch.v1.HomeCopy
+	1,  // 58: genswitch.v1.Query.GetBounds:output_type -> genswitch.v1.BoundsResponse
+	53, // [53:59] is the sub-list for method output_type
+	47, // [47:53] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -2589,15 +2719,15 @@ func file_query_proto_init() {
 	file_listing_proto_init()
 	file_record_proto_init()
 	file_timings_proto_init()
-	file_query_proto_msgTypes[8].OneofWrappers = []any{}
-	file_query_proto_msgTypes[13].OneofWrappers = []any{}
+	file_query_proto_msgTypes[10].OneofWrappers = []any{}
+	file_query_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	Query_Score_FullMethodName             = "/genswitch.v1.Query/Score"
 	Query_FetchTexts_FullMethodName        = "/genswitch.v1.Query/FetchTexts"
 	Query_CopyHome_FullMethodName          = "/genswitch.v1.Query/CopyHome"
+	Query_GetBounds_FullMethodName         = "/genswitch.v1.Query/GetBounds"
 )
 
 // QueryClient is the client API for Query service.
@@ -41,6 +42,8 @@ type QueryClient interface {
 	FetchTexts(ctx context.Context, in *FetchTextsRequest, opts ...grpc.CallOption) (*FetchTextsResponse, error)
 	// Returns what a router needs to guess the home partition's part in the organization's searches.
 	CopyHome(ctx context.Context, in *CopyHomeRequest, opts ...grpc.CallOption) (*HomeCopy, error)
+	// Returns the reports that validate the witnessed reads of other replicas. It waits for nothing.
+	GetBounds(ctx context.Context, in *BoundsRequest, opts ...grpc.CallOption) (*BoundsResponse, error)
 }
 
 type queryClient struct {
@@ -101,6 +104,16 @@ func (c *queryClient) CopyHome(ctx context.Context, in *CopyHomeRequest, opts ..
 	return out, nil
 }
 
+func (c *queryClient) GetBounds(ctx context.Context, in *BoundsRequest, opts ...grpc.CallOption) (*BoundsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BoundsResponse)
+	err := c.cc.Invoke(ctx, Query_GetBounds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // QueryServer is the server API for Query service.
 // All implementations must embed UnimplementedQueryServer
 // for forward compatibility.
@@ -116,6 +129,8 @@ type QueryServer interface {
 	FetchTexts(context.Context, *FetchTextsRequest) (*FetchTextsResponse, error)
 	// Returns what a router needs to guess the home partition's part in the organization's searches.
 	CopyHome(context.Context, *CopyHomeRequest) (*HomeCopy, error)
+	// Returns the reports that validate the witnessed reads of other replicas. It waits for nothing.
+	GetBounds(context.Context, *BoundsRequest) (*BoundsResponse, error)
 	mustEmbedUnimplementedQueryServer()
 }
 
@@ -140,6 +155,9 @@ func (UnimplementedQueryServer) FetchTexts(context.Context, *FetchTextsRequest) 
 }
 func (UnimplementedQueryServer) CopyHome(context.Context, *CopyHomeRequest) (*HomeCopy, error) {
 	return nil, status.Error(codes.Unimplemented, "method CopyHome not implemented")
+}
+func (UnimplementedQueryServer) GetBounds(context.Context, *BoundsRequest) (*BoundsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetBounds not implemented")
 }
 func (UnimplementedQueryServer) mustEmbedUnimplementedQueryServer() {}
 func (UnimplementedQueryServer) testEmbeddedByValue()               {}
@@ -252,6 +270,24 @@ func _Query_CopyHome_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Query_GetBounds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BoundsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(QueryServer).GetBounds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Query_GetBounds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(QueryServer).GetBounds(ctx, req.(*BoundsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Query_ServiceDesc is the grpc.ServiceDesc for Query service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -278,6 +314,10 @@ var Query_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CopyHome",
 			Handler:    _Query_CopyHome_Handler,
+		},
+		{
+			MethodName: "GetBounds",
+			Handler:    _Query_GetBounds_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -119,9 +119,13 @@ type CallTimings struct {
 	StartTime int64 `protobuf:"fixed64,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	Duration  int64 `protobuf:"varint,2,opt,name=duration,proto3" json:"duration,omitempty"`
 	// In the order of the request.
-	Partitions    []*PartitionTimings `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Partitions []*PartitionTimings `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// The router sets these: its calls to witnesses, its wait for them after the reply, and the duration of a call whose reply they refused.
+	WitnessCallCount uint32 `protobuf:"varint,4,opt,name=witness_call_count,json=witnessCallCount,proto3" json:"witness_call_count,omitempty"`
+	WitnessWait      int64  `protobuf:"varint,5,opt,name=witness_wait,json=witnessWait,proto3" json:"witness_wait,omitempty"`
+	RefusedDuration  int64  `protobuf:"varint,6,opt,name=refused_duration,json=refusedDuration,proto3" json:"refused_duration,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CallTimings) Reset() {
@@ -175,16 +179,39 @@ func (x *CallTimings) GetPartitions() []*PartitionTimings {
 	return nil
 }
 
+func (x *CallTimings) GetWitnessCallCount() uint32 {
+	if x != nil {
+		return x.WitnessCallCount
+	}
+	return 0
+}
+
+func (x *CallTimings) GetWitnessWait() int64 {
+	if x != nil {
+		return x.WitnessWait
+	}
+	return 0
+}
+
+func (x *CallTimings) GetRefusedDuration() int64 {
+	if x != nil {
+		return x.RefusedDuration
+	}
+	return 0
+}
+
 // api.PartitionProfile defines the stages.
 type PartitionTimings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The voter whose reply came last, or 0 if the call needed no read barrier.
-	VoterNodeId   uint64 `protobuf:"fixed64,1,opt,name=voter_node_id,json=voterNodeId,proto3" json:"voter_node_id,omitempty"`
-	Barrier       int64  `protobuf:"varint,2,opt,name=barrier,proto3" json:"barrier,omitempty"`
-	Index         int64  `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Queue         int64  `protobuf:"varint,4,opt,name=queue,proto3" json:"queue,omitempty"`
-	Run           int64  `protobuf:"varint,5,opt,name=run,proto3" json:"run,omitempty"`
-	Confirmation  int64  `protobuf:"varint,6,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	VoterNodeId  uint64 `protobuf:"fixed64,1,opt,name=voter_node_id,json=voterNodeId,proto3" json:"voter_node_id,omitempty"`
+	Barrier      int64  `protobuf:"varint,2,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	Index        int64  `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Queue        int64  `protobuf:"varint,4,opt,name=queue,proto3" json:"queue,omitempty"`
+	Run          int64  `protobuf:"varint,5,opt,name=run,proto3" json:"run,omitempty"`
+	Confirmation int64  `protobuf:"varint,6,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	// Set if a witnessed read has passed no read barrier. The router must then validate it.
+	Reader        *ReplicaReport `protobuf:"bytes,7,opt,name=reader,proto3" json:"reader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +288,103 @@ func (x *PartitionTimings) GetConfirmation() int64 {
 	return 0
 }
 
+func (x *PartitionTimings) GetReader() *ReplicaReport {
+	if x != nil {
+		return x.Reader
+	}
+	return nil
+}
+
+// The state of one replica after a router has sent its request. Package witness has the rule.
+type ReplicaReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the members, and of the last membership change, split, term jump and recovery.
+	Epoch uint64 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The first voter_count members vote. The replica is the member at own_index.
+	VoterCount uint32 `protobuf:"varint,2,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
+	OwnIndex   uint32 `protobuf:"varint,3,opt,name=own_index,json=ownIndex,proto3" json:"own_index,omitempty"`
+	// The latest known incarnation of each member's node. It is empty if the replica has no report.
+	Incarnations []uint64 `protobuf:"fixed64,4,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// Only for a reader: the last entry at which it has equaled a quorum.
+	ComparedIndex uint64 `protobuf:"varint,5,opt,name=compared_index,json=comparedIndex,proto3" json:"compared_index,omitempty"`
+	// Only for a witness: the last entry that it may have helped to confirm without each member.
+	Bounds        []uint64 `protobuf:"varint,6,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaReport) Reset() {
+	*x = ReplicaReport{}
+	mi := &file_timings_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaReport) ProtoMessage() {}
+
+func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
+	mi := &file_timings_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
+func (*ReplicaReport) Descriptor() ([]byte, []int) {
+	return file_timings_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReplicaReport) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetVoterCount() uint32 {
+	if x != nil {
+		return x.VoterCount
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetOwnIndex() uint32 {
+	if x != nil {
+		return x.OwnIndex
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetComparedIndex() uint64 {
+	if x != nil {
+		return x.ComparedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetBounds() []uint64 {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
 var File_timings_proto protoreflect.FileDescriptor
 
 const file_timings_proto_rawDesc = "" +
@@ -274,21 +398,33 @@ const file_timings_proto_rawDesc = "" +
 	"\ris_recovering\x18\x04 \x01(\bR\fisRecovering\x12\x1d\n" +
 	"\n" +
 	"core_count\x18\x06 \x01(\rR\tcoreCount\x12\x19\n" +
-	"\borg_load\x18\a \x01(\x02R\aorgLoadJ\x04\b\x05\x10\x06\"\x88\x01\n" +
+	"\borg_load\x18\a \x01(\x02R\aorgLoadJ\x04\b\x05\x10\x06\"\x84\x02\n" +
 	"\vCallTimings\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\x10R\tstartTime\x12\x1a\n" +
 	"\bduration\x18\x02 \x01(\x03R\bduration\x12>\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x1e.genswitch.v1.PartitionTimingsR\n" +
-	"partitions\"\xb2\x01\n" +
+	"partitions\x12,\n" +
+	"\x12witness_call_count\x18\x04 \x01(\rR\x10witnessCallCount\x12!\n" +
+	"\fwitness_wait\x18\x05 \x01(\x03R\vwitnessWait\x12)\n" +
+	"\x10refused_duration\x18\x06 \x01(\x03R\x0frefusedDuration\"\xe7\x01\n" +
 	"\x10PartitionTimings\x12\"\n" +
 	"\rvoter_node_id\x18\x01 \x01(\x06R\vvoterNodeId\x12\x18\n" +
 	"\abarrier\x18\x02 \x01(\x03R\abarrier\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x03R\x05index\x12\x14\n" +
 	"\x05queue\x18\x04 \x01(\x03R\x05queue\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\x03R\x03run\x12\"\n" +
-	"\fconfirmation\x18\x06 \x01(\x03R\fconfirmationB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\fconfirmation\x18\x06 \x01(\x03R\fconfirmation\x123\n" +
+	"\x06reader\x18\a \x01(\v2\x1b.genswitch.v1.ReplicaReportR\x06reader\"\xc6\x01\n" +
+	"\rReplicaReport\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x1f\n" +
+	"\vvoter_count\x18\x02 \x01(\rR\n" +
+	"voterCount\x12\x1b\n" +
+	"\town_index\x18\x03 \x01(\rR\bownIndex\x12\"\n" +
+	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12%\n" +
+	"\x0ecompared_index\x18\x05 \x01(\x04R\rcomparedIndex\x12\x16\n" +
+	"\x06bounds\x18\x06 \x03(\x04R\x06boundsB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_timings_proto_rawDescOnce sync.Once
@@ -302,20 +438,22 @@ func file_timings_proto_rawDescGZIP() []byte {
 	return file_timings_proto_rawDescData
 }
 
-var file_timings_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_timings_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_timings_proto_goTypes = []any{
 	(*NodeReport)(nil),       // 0: genswitch.v1.NodeReport
 	(*CallTimings)(nil),      // 1: genswitch.v1.CallTimings
 	(*PartitionTimings)(nil), // 2: genswitch.v1.PartitionTimings
+	(*ReplicaReport)(nil),    // 3: genswitch.v1.ReplicaReport
 }
 var file_timings_proto_depIdxs = []int32{
 	1, // 0: genswitch.v1.NodeReport.timings:type_name -> genswitch.v1.CallTimings
 	2, // 1: genswitch.v1.CallTimings.partitions:type_name -> genswitch.v1.PartitionTimings
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: genswitch.v1.PartitionTimings.reader:type_name -> genswitch.v1.ReplicaReport
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_timings_proto_init() }
@@ -329,7 +467,7 @@ func file_timings_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timings_proto_rawDesc), len(file_timings_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

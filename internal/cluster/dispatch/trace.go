@@ -105,9 +105,10 @@ func (r *RoundTrace) buildCallProfile(attempt tracedAttempt, current *clustermap
 	duration := attempt.endTime.Sub(attempt.startTime)
 	call.DurationMS = ConvertToMilliseconds(duration)
 	if timings := attempt.timings; timings != nil {
-		transit := max(0, duration-time.Duration(timings.Duration))
-		request := min(max(0, time.Unix(0, timings.StartTime).Sub(attempt.startTime)), transit)
-		call.RequestMS, call.NodeMS, call.ReplyMS = ConvertToMilliseconds(request), ConvertToMilliseconds(duration-transit), ConvertToMilliseconds(transit-request)
+		transit, outside := measureTransit(duration, timings), time.Duration(timings.RefusedDuration+timings.WitnessWait)
+		request := min(max(0, time.Unix(0, timings.StartTime-timings.RefusedDuration).Sub(attempt.startTime)), transit)
+		call.RequestMS, call.NodeMS, call.ReplyMS = ConvertToMilliseconds(request), ConvertToMilliseconds(duration-transit-outside), ConvertToMilliseconds(transit-request)
+		call.WitnessCallCount, call.WitnessMS, call.RefusedMS = int(timings.WitnessCallCount), ConvertToMilliseconds(timings.WitnessWait), ConvertToMilliseconds(timings.RefusedDuration)
 	}
 	call.Partitions = make([]api.PartitionProfile, len(attempt.indexes))
 	for i, index := range attempt.indexes {

@@ -123,6 +123,7 @@ type Index struct {
 	// lastCheckedLookupCount is the last count of lookups at which planCostBasedMerge found no merge.
 	lastCheckedLookupCount uint64
 	maxMergeBytes          int
+	removals               []removal // the last ones
 }
 
 // NewIndex returns an empty index.
@@ -157,6 +158,7 @@ func (x *Index) Remove(ordinal Ordinal) {
 	if m == nil {
 		return
 	}
+	x.recordRemoval(m, document)
 	m.deleteDocument(document)
 	x.setLocation(ordinal, 0, 0)
 	if m.live.Documents == 0 {
@@ -214,7 +216,7 @@ func (x *Index) GetView() *View {
 	if x.view == nil {
 		x.view = &View{
 			segments: make([]snapshot, 0, len(x.slots)), sources: make([]*segment.Segment, 0, len(x.slots)),
-			slots: make([]uint32, 0, len(x.slots)), indexID: x.id, locations: x.locations.packed, lookups: x.lookups, grants: x.grants,
+			slots: make([]uint32, 0, len(x.slots)), indexID: x.id, locations: x.locations.packed, lookups: x.lookups, grants: x.grants, removals: x.removals,
 		}
 		for _, m := range x.slots {
 			if m != nil {

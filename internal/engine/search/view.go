@@ -18,6 +18,7 @@ type View struct {
 	locations packedLocations
 	lookups   *lookupCounter  // shared with the Index too
 	grants    *translatedSets // likewise
+	removals  []removal
 	// tableError, if set, means that counts is wrong.
 	tableError error
 }

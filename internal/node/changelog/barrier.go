@@ -22,8 +22,11 @@ type readRound struct {
 	// From hedgeTime on, the round asks all voters and has ticks.
 	hedgeTime time.Time
 	isHedged  bool
-	// index is the entry that the round waits to be confirmed.
-	index uint64
+	// index is the entry that the round waits to be compared, and with includesAwaited to be confirmed.
+	index                       uint64
+	includesAwaited, isCompared bool
+	// proposalTime is zero unless the round is that of a small proposal.
+	proposalTime time.Time
 	// passed is closed once the bounds are applied, and index and passTime are set. It stays open after an earlier failure.
 	passed   chan struct{}
 	passTime time.Time
@@ -49,8 +52,8 @@ type readBarrier struct {
 	requested, confirming []*readRound
 	// startTime is that of the last requested round.
 	startTime time.Time
-	// confirmedIndex is the greatest index that a round has passed. It is read without mutex.
-	confirmedIndex atomic.Uint64
+	// comparedIndex and confirmedIndex are those of the divergence.Checker. They are read without mutex.
+	comparedIndex, confirmedIndex atomic.Uint64
 	// isHedgeScheduled means that the hedgeLoop will call hedgeRounds.
 	isHedgeScheduled bool
 }
@@ -65,13 +68,15 @@ func (g *Group) WaitForReadBarrier(ctx context.Context) error {
 	if g.host.messenger.flushMessages(); err != nil {
 		return err
 	}
-	return g.waitForRound(ctx, round, nil)
+	if err := g.waitUntilPassed(ctx, round); err != nil {
+		return err
+	}
+	return g.ConfirmState(ctx, round.index)
 }
 
-// waitForRound returns early if passed, which may be nil, is closed.
-func (g *Group) waitForRound(ctx context.Context, round *readRound, passed <-chan struct{}) error {
+func (g *Group) waitUntilPassed(ctx context.Context, round *readRound) error {
 	select {
-	case <-passed:
+	case <-round.passed:
 		return nil
 	case <-round.done:
 		return round.err
@@ -86,12 +91,12 @@ type PassedBarrier struct {
 	// LastSender is the node whose reply came last.
 	LastSender NodeID
 	PassTime   time.Time
-	// AppliedIndex is the least argument of the ConfirmState that must follow the read.
+	// AppliedIndex is the argument of the CompareState that must follow the read.
 	AppliedIndex uint64
 }
 
 // WaitForReadBarriers is WaitForReadBarrier for one or more groups of a Host. Their messages to a node share one frame.
-// It does not wait for the confirmation of the applied entries, which so overlaps the read.
+// It does not wait for the comparison of the applied entries, which so overlaps the read.
 func WaitForReadBarriers(ctx context.Context, groups []*Group, onPassed func(PassedBarrier)) (err error) {
 	rounds := make([]*readRound, len(groups))
 	for i := 0; i < len(groups) && err == nil; i++ {
@@ -100,21 +105,35 @@ func WaitForReadBarriers(ctx context.Context, groups []*Group, onPassed func(Pas
 	groups[0].host.messenger.flushMessages()
 	for i := 0; i < len(groups) && err == nil; i++ {
 		round := rounds[i]
-		if err = groups[i].waitForRound(ctx, round, round.passed); err == nil {
+		if err = groups[i].waitUntilPassed(ctx, round); err == nil {
 			onPassed(PassedBarrier{groups[i], round.GetLastSender().GetNodeID(), round.passTime, round.index})
 		}
 	}
 	return err
 }
 
-// ConfirmState must precede an answer that may reflect the committed entry at index. It returns nil once a quorum has
-// applied that entry with the digest of this replica. Proposals and WaitForReadBarrier include it.
+// ConfirmState must precede an answer that may reflect the committed entry at index. It returns nil once a quorum and the members
+// that it awaits have applied that entry with the digest of this replica. Proposals and WaitForReadBarrier include it.
 func (g *Group) ConfirmState(ctx context.Context, index uint64) error {
 	if index <= g.barrier.confirmedIndex.Load() {
 		return nil
 	}
-	round := &readRound{done: make(chan struct{})}
-	if !g.update(func() { g.barrier.awaitConfirmation(round, index) }) {
+	return g.barrier.waitForDigests(ctx, index, true)
+}
+
+// CompareState returns nil once a quorum has applied the entry at index with the digest of this replica. An answer that relies on
+// having applied that entry needs no more, unless it reflects it.
+func (g *Group) CompareState(ctx context.Context, index uint64) error {
+	if index <= g.barrier.comparedIndex.Load() {
+		return nil
+	}
+	return g.barrier.waitForDigests(ctx, index, false)
+}
+
+// waitForDigests must be called without mutex.
+func (b *readBarrier) waitForDigests(ctx context.Context, index uint64, includesAwaited bool) error {
+	g, round := b.group, &readRound{done: make(chan struct{}), includesAwaited: includesAwaited}
+	if !g.update(func() { b.awaitConfirmation(round, index) }) {
 		return g.newNotReadyError("is stopped")
 	}
 	select {
@@ -128,9 +147,14 @@ func (g *Group) ConfirmState(ctx context.Context, index uint64) error {
 // RequestConfirmation starts what ConfirmState waits for, so that it overlaps the caller's work.
 func (g *Group) RequestConfirmation(index uint64) {
 	if index > g.barrier.confirmedIndex.Load() {
-		g.update(func() { g.barrier.awaitConfirmation(&readRound{done: make(chan struct{})}, index) })
+		g.update(func() {
+			g.barrier.awaitConfirmation(&readRound{done: make(chan struct{}), includesAwaited: true}, index)
+		})
 	}
 }
+
+// GetConfirmedIndex returns the greatest index for which ConfirmState returns at once.
+func (g *Group) GetConfirmedIndex() uint64 { return g.barrier.confirmedIndex.Load() }
 
 // joinReadRound returns a round that has not been sent yet. The caller must call flushMessages.
 func (b *readBarrier) joinReadRound() (round *readRound, _ error) {
@@ -177,14 +201,37 @@ func (b *readBarrier) advanceRounds() {
 		b.startRound()
 		b.passRounds() // A sole voter needs no reply.
 	}
+	b.publishIndexes()
 	b.confirming = slices.DeleteFunc(b.confirming, func(round *readRound) bool {
-		isConfirmed := round.index <= g.appliedIndex && g.digests.confirmIndex(round.index)
+		isConfirmed := round.index <= g.appliedIndex && b.checkDigests(round)
 		if isConfirmed {
-			b.confirmedIndex.Store(max(b.confirmedIndex.Load(), round.index))
+			b.publishIndexes()
 			round.finishRound(nil)
 		}
 		return isConfirmed
 	})
+}
+
+func (b *readBarrier) publishIndexes() {
+	comparedIndex, confirmedIndex := b.group.digests.checker.AdoptConfirmations(b.group.digests.getStatus())
+	b.comparedIndex.Store(comparedIndex)
+	b.confirmedIndex.Store(confirmedIndex)
+}
+
+// checkDigests reports whether round has all digests that it needs, and otherwise asks for them.
+func (b *readBarrier) checkDigests(round *readRound) bool {
+	g := b.group
+	checker, status, wasCompared := &g.digests.checker, g.digests.getStatus(), round.isCompared
+	if round.isCompared = checker.CompareIndex(status, round.index); round.isCompared && !wasCompared && !round.proposalTime.IsZero() {
+		g.host.roundTrips.proposalTail.recordSample(time.Since(round.proposalTime))
+	}
+	if round.isCompared && (!round.includesAwaited || checker.ConfirmIndex(status, round.index)) {
+		return true
+	} else if round.isCompared && !wasCompared {
+		b.scheduleHedge(round)
+	}
+	g.digests.requestDigests(round.index, round.includesAwaited)
+	return false
 }
 
 func (b *readBarrier) mayStartRound() bool {

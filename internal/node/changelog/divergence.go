@@ -1,6 +1,8 @@
 package changelog
 
 import (
+	"slices"
+
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/divergence"
 )
@@ -22,6 +24,8 @@ type digestExchange struct {
 	machine    DigestingStateMachine
 	checker    divergence.Checker
 	isOutvoted bool
+	// awaitedRequestIndex is the last index for which the awaited members were asked.
+	awaitedRequestIndex uint64
 }
 
 func (d *digestExchange) getStatus() divergence.Status {
@@ -61,18 +65,32 @@ func (d *digestExchange) describeDigest(recipient memberID, requestedIndex uint6
 	if d.group.redaction.isActive() {
 		return nil
 	}
-	return d.checker.DescribeDigest(recipient, requestedIndex)
+	digest := d.checker.DescribeDigest(recipient, requestedIndex)
+	digest.ServesWitnessedReads = d.group.witness.servesReads()
+	return digest
 }
 
 func (d *digestExchange) sendDigest(recipient memberID, requestedIndex uint64) {
 	d.group.messages.sendMessage(recipient, &pb.RaftMessage{Digest: d.describeDigest(recipient, requestedIndex)})
 }
 
-// requestQuorumDigests asks the fastest quorum to reply once it has applied index, unless an earlier request covers that.
-func (d *digestExchange) requestQuorumDigests(index uint64) {
+// requestDigests asks the fastest quorum, and with includesAwaited the awaited members, to reply once they have applied index.
+// It omits what an earlier request covers.
+func (d *digestExchange) requestDigests(index uint64, includesAwaited bool) {
+	var voters []memberID
 	if d.checker.AdmitRequest(index) {
-		for _, voter := range d.group.quorum.selectVoters(index) {
-			d.sendDigest(voter, index)
+		voters = d.group.quorum.selectVoters(index)
+	}
+	for _, voter := range voters {
+		d.sendDigest(voter, index)
+	}
+	if !includesAwaited || index <= d.awaitedRequestIndex {
+		return
+	}
+	d.awaitedRequestIndex = index
+	for _, member := range d.checker.GetAwaitedMembers() {
+		if !slices.Contains(voters, memberID(member)) && !d.checker.HasApplied(d.getStatus(), member, index) {
+			d.sendDigest(memberID(member), index)
 		}
 	}
 }
@@ -88,8 +106,9 @@ func (d *digestExchange) receiveDigest(sender memberID, message *pb.RaftMessage)
 	if message.Digest == nil || d.group.redaction.isActive() {
 		return
 	}
+	isReplyDue := d.checker.ReceiveDigest(sender, message.Digest)
 	// The reply to a barrier request has a digest.
-	if d.checker.ReceiveDigest(sender, message.Digest) && message.GetBarrierRequest() == nil {
+	if d.group.witness.receiveDigest(sender, message.Digest); isReplyDue && message.GetBarrierRequest() == nil {
 		d.sendDigest(sender, 0)
 	}
 	d.updateVerdict()
@@ -137,14 +156,6 @@ func (d *digestExchange) resetVerdict() {
 		d.notifyStateMachine()
 		g.writeState(nil)
 	}
-}
-
-// confirmIndex is divergence.Checker.ConfirmIndex, and asks for the digests that are missing.
-func (d *digestExchange) confirmIndex(index uint64) (isConfirmed bool) {
-	if isConfirmed = d.checker.ConfirmIndex(d.getStatus(), index); !isConfirmed {
-		d.requestQuorumDigests(index)
-	}
-	return isConfirmed
 }
 
 // waitUntilSnapshotIsAllowed must be called without mutex.

@@ -156,7 +156,10 @@ func (q *proposalQueue) appendProposal(data []byte, class Class) (*proposal, err
 		return nil, q.newNotLeaderError(memberID(g.node.BasicStatus().LeadTransferee))
 	}
 	// Every update leaves the log equal to Raft's, so the new entry directly follows it.
-	appended := &proposal{id: entryID{Term: g.state.Term, Index: g.state.LastIndex + 1}, readRound: readRound{done: make(chan struct{})}}
+	appended := &proposal{id: entryID{Term: g.state.Term, Index: g.state.LastIndex + 1}, readRound: readRound{done: make(chan struct{}), includesAwaited: true}}
+	if class != ClassBulk {
+		appended.proposalTime = time.Now()
+	}
 	if class == ClassUrgent {
 		appended.urgentBytes = int64(len(data) + entryOverheadBytes)
 		q.urgentBytes += appended.urgentBytes

@@ -31,6 +31,8 @@ type roundTripTable struct {
 	startTime time.Time
 	// meters maps a NodeID to its *roundTripMeter.
 	meters sync.Map
+	// proposalTail is the p99 of the time from a proposal on this host until a quorum has applied it.
+	proposalTail tailEstimator
 }
 
 func (t *roundTripTable) getMeter(nodeID NodeID) *roundTripMeter {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/witness"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 )
 
@@ -26,9 +28,10 @@ type groupHistory struct {
 	// known maps each list index that an operation has shown to its value.
 	known map[int]uint64
 	// length is the greatest length that a finished operation has shown.
-	length        int
-	refusedValues map[uint64]bool
-	readCount     int
+	length             int
+	refusedValues      map[uint64]bool
+	readCount          int
+	witnessedReadCount atomic.Int64
 }
 
 func (h *groupHistory) getLength() int {
@@ -55,11 +58,27 @@ func (h *groupHistory) recordValues(expectedLength, length int, values []uint64)
 	}
 }
 
+// checkWitnessedReads reads on every node without a barrier, with every other node and every pair of them as its witnesses.
+func (h *groupHistory) checkWitnessedReads(c *testCluster, groupID GroupID) {
+	expectedLength := h.getLength()
+	for nodeIndex := range c.nodes {
+		for first := range c.nodes {
+			for second := range first + 1 {
+				if length, verdict := c.readWithWitnesses(groupID, nodeIndex, first, second); verdict == witness.Valid {
+					h.witnessedReadCount.Add(1)
+					h.recordValues(expectedLength, min(length, expectedLength), nil)
+				}
+			}
+		}
+	}
+}
+
 func (h *groupHistory) runClient(ctx context.Context, c *testCluster, groupID GroupID, random *rand.Rand, maxIdleTime time.Duration) {
 	for ; ctx.Err() == nil && !h.t.Failed(); time.Sleep(time.Millisecond) {
 		if maxIdleTime > 0 {
 			time.Sleep(time.Duration(random.Int64N(int64(maxIdleTime))))
 		}
+		h.checkWitnessedReads(c, groupID)
 		nodeIndex, expectedLength := random.IntN(len(c.nodes)), h.getLength()
 		if random.IntN(4) == 0 {
 			if values, isServed := c.readValues(nodeIndex, groupID); isServed {
@@ -335,7 +354,7 @@ func runSimulation(t *testing.T, seed uint64, maxIdleTime time.Duration, injectF
 				t.Errorf("node %d applied a value of group %d twice", nodeIndex, groupID)
 			}
 		}
-		t.Logf("group %d: %d values, %d reads", groupID, history.length, history.readCount)
+		t.Logf("group %d: %d values, %d reads, %d with witnesses", groupID, history.length, history.readCount, history.witnessedReadCount.Load())
 	}
 }
 

@@ -71,7 +71,7 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 		return nil, err
 	}
 
-	r.visibleIndex.Store(entry.Index)
+	r.recentRecords.addRecord(entry.Index, record, keyspace.Timestamp(r.stored.Clock))
 	previous := r.state.Load()
 	if previous == nil && record.InitialRange != nil && record.Configuration != nil {
 		if err := r.checkInitialRange(keyspace.DecodeRange(record.InitialRange)); err != nil {

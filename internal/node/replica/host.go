@@ -60,17 +60,21 @@ func serveRead[Response any](ctx context.Context, s *host, partition uint32, han
 			return nil, err
 		}
 		response, err := readWithinRange(r, func(current *state) (*Response, error) { return handle(r, current) })
-		return response, r.confirmRead(ctx, group, max(barrierIndex, r.visibleIndex.Load()), err)
+		return response, r.confirmRead(ctx, group, barrierIndex, r.recentRecords.getLastIndex(), err)
 	})
 }
 
-// confirmRead follows a read, which may have seen records up to index, beyond its barrier. An error such as a missing
+// confirmRead follows a read that relies on the records up to requiredIndex, and may reflect those up to shownIndex. An error such as a missing
 // document or a wrong range reflects those too, so it returns readErr only once they are confirmed.
-func (r *replica) confirmRead(ctx context.Context, group *changelog.Group, index uint64, readErr error) error {
+func (r *replica) confirmRead(ctx context.Context, group *changelog.Group, requiredIndex, shownIndex uint64, readErr error) error {
 	if fault.IsInjected(fault.SkipReadBarrier) || IsCorruption(readErr) || apierror.HasCode(readErr, apierror.Overloaded) || apierror.HasCode(readErr, apierror.ReplicaNotReady) {
 		return readErr
 	}
-	return cmp.Or(group.ConfirmState(ctx, index), checkRecoveryConfiguration(r.state.Load(), group.GetRecoveryNumber()), r.checkToken(ctx), readErr)
+	err := group.ConfirmState(ctx, shownIndex)
+	if err == nil {
+		err = group.CompareState(ctx, requiredIndex)
+	}
+	return cmp.Or(err, checkRecoveryConfiguration(r.state.Load(), group.GetRecoveryNumber()), r.checkToken(ctx), readErr)
 }
 
 func (s *host) waitForReadBarriers(ctx context.Context, groups []*changelog.Group, onPassed func(changelog.PassedBarrier)) error {

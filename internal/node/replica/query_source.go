@@ -2,10 +2,12 @@ package replica
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog"
@@ -15,9 +17,16 @@ import (
 // NewQueryServer returns the server of searches on the service's replicas.
 func (s *Service) NewQueryServer(metrics *query.Metrics, isRecovering func() bool) *query.Server {
 	return query.NewServer(query.Config{
-		Source: s, Store: s.store, Metrics: metrics, RecordWait: s.config.Pressure.RecordSearch,
+		Source: s, DescribeWitness: s.describeWitness, Store: s.store, Metrics: metrics, RecordWait: s.config.Pressure.RecordSearch,
 		Limiter: s.readService.readLimiter, IsRecovering: isRecovering, IsPaging: s.config.Pressure.IsPaging,
 	})
+}
+
+func (s *Service) describeWitness(partitionID uint32) *pb.ReplicaReport {
+	if group := s.config.GetGroup(changelog.GroupID(partitionID)); group != nil {
+		return group.DescribeWitness()
+	}
+	return nil
 }
 
 // ReadReplicas implements query.Source. All barriers start before it waits for the first, so they share their messages.
@@ -32,14 +41,21 @@ func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, t
 			if r == nil || group == nil {
 				return nil, newNoReplicaError(read.PartitionId)
 			}
-			if searched[i].replica, searched[i].group, replicas[i] = r, group, &searched[i]; !r.hasApplied(keyspace.Timestamp(read.MinTimestamp)) {
+			searched[i].replica, searched[i].group, replicas[i] = r, group, &searched[i]
+			if token := keyspace.Timestamp(read.MinTimestamp); r.hasApplied(token) {
+				searched[i].requiredIndex = r.recentRecords.findIndex(token)
+				continue
+			} else if read.IsWitnessed {
+				timings[i].Reader = group.DescribeReader()
+			}
+			if timings[i].Reader == nil {
 				barriers = append(barriers, group)
 			}
 		}
 		start := time.Now()
 		err := s.waitForReadBarriers(ctx, barriers, func(passed changelog.PassedBarrier) {
 			i := slices.IndexFunc(replicas, func(r query.Replica) bool { return r.(*searchedReplica).group == passed.Group })
-			timings[i].Barrier, timings[i].VoterNodeId, searched[i].seenIndex = int64(passed.PassTime.Sub(start)), uint64(passed.LastSender), passed.AppliedIndex
+			timings[i].Barrier, timings[i].VoterNodeId, searched[i].requiredIndex = int64(passed.PassTime.Sub(start)), uint64(passed.LastSender), passed.AppliedIndex
 		})
 		if err != nil {
 			return nil, err
@@ -47,14 +63,16 @@ func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, t
 		err = read(replicas)
 		// These precede the first wait, during which the other partitions apply entries that the read has not seen.
 		for i := range searched {
-			if r := &searched[i]; err != nil || !r.isPinned.Load() {
-				r.seenIndex = max(r.seenIndex, r.visibleIndex.Load())
+			r := &searched[i]
+			if err != nil || r.dependency.Load() == 0 {
+				r.dependency.Store(math.MaxUint64)
 			}
+			r.shownIndex = r.recentRecords.findIndex(keyspace.Timestamp(r.dependency.Load()))
 		}
 		for i := range searched {
 			r, confirmationStart := &searched[i], time.Now()
 			r.load.searchNanoseconds.Add(uint64(timings[i].Run))
-			err = r.confirmRead(ctx, r.group, r.seenIndex, err)
+			err = r.confirmRead(ctx, r.group, r.requiredIndex, r.shownIndex, err)
 			timings[i].Confirmation = int64(time.Since(confirmationStart))
 		}
 		return nil, err
@@ -66,22 +84,29 @@ func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, t
 type searchedReplica struct {
 	*replica
 	group *changelog.Group
-	// seenIndex is the last entry that the call may have seen, while isPinned is set. Otherwise it may see every applied one.
-	seenIndex uint64
-	isPinned  atomic.Bool
+	// These are the arguments of confirmRead.
+	requiredIndex, shownIndex uint64
+	// dependency is the greatest argument of AddDependency, or 0 before the first.
+	dependency atomic.Uint64
 }
 
-// PinState implements query.Replica. A busy partition applies further entries during every search, and confirming those would take a round trip after it.
-func (r *searchedReplica) PinState() {
-	if index := r.visibleIndex.Load(); index > r.seenIndex && r.group != nil {
-		r.seenIndex = index
-		r.group.RequestConfirmation(index)
+// AddDependency implements query.Replica.
+func (r *searchedReplica) AddDependency(timestamp keyspace.Timestamp) {
+	for previous := uint64(0); previous < max(uint64(timestamp), 1) && !r.dependency.CompareAndSwap(previous, max(uint64(timestamp), 1)); {
+		previous = r.dependency.Load()
 	}
-	r.isPinned.Store(true)
+	if r.group != nil && !fault.IsInjected(fault.SkipReadBarrier) {
+		r.group.RequestConfirmation(r.recentRecords.findIndex(timestamp))
+	}
 }
 
-// UnpinState implements query.Replica.
-func (r *searchedReplica) UnpinState() { r.isPinned.Store(false) }
+// FindConfirmedTimestamp implements query.Replica.
+func (r *searchedReplica) FindConfirmedTimestamp(clock keyspace.Timestamp) keyspace.Timestamp {
+	if r.group == nil {
+		return clock
+	}
+	return r.recentRecords.findClock(r.group.GetConfirmedIndex(), clock)
+}
 
 // ReadState implements query.Replica.
 func (r *searchedReplica) ReadState(read func(query.State) error) error {

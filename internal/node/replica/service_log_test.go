@@ -63,7 +63,7 @@ func TestReadConfirmsTheRecordsThatWereAppliedAfterItsBarrier(t *testing.T) {
 	r, previousIndex := n.getReplica(keyspace.PartitionID(splitChildID)), group.GetStatus().AppliedIndex
 	_, err := n.Append(t.Context(), &pb.AppendRequest{PartitionId: uint32(r.id)})
 	require.NoError(t, err)
-	require.Greater(t, r.visibleIndex.Load(), previousIndex)
+	require.Greater(t, r.recentRecords.getLastIndex(), previousIndex)
 
 	for name, runRead := range map[string]func(context.Context, func()) error{
 		"search": func(ctx context.Context, onRead func()) error {
@@ -90,30 +90,37 @@ func TestReadConfirmsTheRecordsThatWereAppliedAfterItsBarrier(t *testing.T) {
 		n, _ = openLeadingNode(t)
 		ctx, cancel := context.WithCancel(t.Context())
 		require.ErrorContains(t, runRead(ctx, func() {
-			n.getReplica(r.id).visibleIndex.Store(math.MaxUint64)
+			n.getReplica(r.id).recentRecords.resetRecords(math.MaxUint64)
 			cancel()
 		}), "confirmed entry", name)
 	}
 }
 
-func TestPinnedSearchConfirmsOnlyTheRecordsBeforeItsPin(t *testing.T) {
+func TestSearchConfirmsOnlyTheRecordsThatItDependsOn(t *testing.T) {
 	for name, test := range map[string]struct {
 		steps       string
 		expectsWait bool
 	}{
-		"a record follows the pin":  {"pin apply", false},
-		"a record precedes the pin": {"apply pin", true},
-		"a later read":              {"pin apply unpin", true},
-		"an error":                  {"pin apply fail", true},
+		"a write follows the dependency":     {"old write", false},
+		"a write precedes an older one":      {"write old", false},
+		"the dependency is the write":        {"write new", true},
+		"the greatest dependency counts":     {"write new old", true},
+		"a configuration follows":            {"old configure write", true},
+		"a call that declares no dependency": {"write", true},
+		"an error":                           {"old write fail", true},
 	} {
 		n, _ := openLeadingNode(t)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		err := n.Service.ReadReplicas(ctx, []*pb.PartitionRead{{PartitionId: uint32(splitChildID)}}, []*pb.PartitionTimings{{}}, func(replicas []query.Replica) (err error) {
+			r := n.getReplica(keyspace.PartitionID(splitChildID))
+			clock := r.state.Load().clock
+			addRecord := func(record *pb.Record) { r.recentRecords.addRecord(r.recentRecords.getLastIndex()+1, record, clock) }
 			for step := range strings.FieldsSeq(test.steps) {
 				map[string]func(){
-					"pin": replicas[0].PinState, "unpin": replicas[0].UnpinState,
-					"apply": func() { n.getReplica(keyspace.PartitionID(splitChildID)).visibleIndex.Store(math.MaxUint64) },
-					"fail":  func() { err = apierror.New(apierror.TooLarge, "the page is too large") },
+					"old": func() { replicas[0].AddDependency(clock) }, "new": func() { replicas[0].AddDependency(clock + 1) },
+					"write":     func() { addRecord(&pb.Record{Operations: []*pb.Operation{{Org: "acme", Id: "1"}}}) },
+					"configure": func() { addRecord(&pb.Record{Configuration: &pb.Configuration{}}) },
+					"fail":      func() { err = apierror.New(apierror.TooLarge, "the page is too large") },
 				}[step]()
 			}
 			if test.expectsWait {

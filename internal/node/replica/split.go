@@ -109,7 +109,7 @@ func (r *replica) commitSplit(batch *store.Batch, previous *state, split *pb.Spl
 		return nil, err
 	}
 	child := &replica{registry: s, id: id, stored: stored}
-	child.visibleIndex.Store(stored.AppliedIndex)
+	child.recentRecords.resetRecords(stored.AppliedIndex)
 	child.redactedIndex.Store(stored.RedactedIndex)
 	child.applyMutex.Lock()
 	s.addReplica(child)

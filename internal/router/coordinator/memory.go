@@ -19,7 +19,7 @@ type partitionMemory struct {
 	tableGenerationIDs [3]uint64
 }
 
-// replicaTokens holds the highest read token from each recently used replica of a partition, most recent first.
+// replicaTokens holds the highest confirmed position from each recently used replica of a partition, most recent first.
 type replicaTokens [8]replicaToken
 
 // replicaToken is valid only for answers with the same catalogID, because a forced recovery can reuse positions.
@@ -72,7 +72,7 @@ func (s *Search) RecordAnswers(m *Memory) {
 	defer m.mutex.Unlock()
 	for _, p := range s.parts {
 		if p.answer != nil {
-			m.getPartitionLocked(p.ID).tokens.addToken(p.answer.CatalogId, p.answer.Timestamp)
+			m.getPartitionLocked(p.ID).tokens.addToken(p.answer.CatalogId, p.answer.ConfirmedTimestamp)
 		}
 	}
 	// A later page has the statistics of an earlier time.

@@ -182,15 +182,15 @@ func (b *Breakdown) formatProfiledQueries() string {
 		}
 		for _, class := range period.ProfiledQueries {
 			name, work := period.Name+"\t"+string(class.Class), class.MeanWork
-			workRows = append(workRows, fmt.Sprintf("%s\t%d\t%.1f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.0f; %.0f\t%s", name, class.All.QueryCount, work.Partitions, work.Rounds, work.Calls,
-				work.Hedges, work.Barriers, work.SearchMS, class.MedianMS, class.Slowest.MinLatencyMS, tail.FormatWaits(class.All.ByStage)))
+			workRows = append(workRows, fmt.Sprintf("%s\t%d\t%.1f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.3f\t%.2f\t%.0f; %.0f\t%s", name, class.All.QueryCount, work.Partitions, work.Rounds, work.Calls,
+				work.Hedges, work.Barriers, work.Witnesses, work.Refusals, work.SearchMS, class.MedianMS, class.Slowest.MinLatencyMS, tail.FormatWaits(class.All.ByStage)))
 			waitRows = append(waitRows, fmt.Sprintf("%s\t%.0f\t%s", name, class.Slowest.MeanLatencyMS, tail.FormatWaits(class.Slowest.ByStage)))
 			if class.Class == tail.ClassAll {
 				waitRows = append(waitRows, fmt.Sprintf("%s, by machine\t\t%s", name, tail.FormatWaits(class.Slowest.ByMachine)))
 			}
 		}
 	}
-	return formatTable("The mean profiled query, in ms", "Period\tOrganizations\tSamples\tPartitions\tRounds\tCalls\tHedges\tBarriers\tIn searches\tp50; p99\tCritical path", workRows) +
+	return formatTable("The mean profiled query, in ms", "Period\tOrganizations\tSamples\tPartitions\tRounds\tCalls\tHedges\tBarriers\tWitnesses\tRefusals\tIn searches\tp50; p99\tCritical path", workRows) +
 		formatTable("The slowest 1% of the profiled queries, in ms", "Period\tOrganizations\tMean\tCritical path", waitRows)
 }
 

@@ -286,3 +286,34 @@ func (s *defectScript) searchUntilEveryRouterGuesses(org string) error {
 	}
 	return nil
 }
+
+// searchSkippedReplica cuts the replica that answers witnessed searches off from the other nodes, while the routers still reach all of them.
+// It does so for several organizations, since the routers leave a replica whose leadership has failed.
+func searchSkippedReplica(s *defectScript) error {
+	orgs, err := s.workload.GetSource().GetOrgs(), s.injectBugs()
+	for org := unsplitOrg; int(org) < min(len(orgs), 5) && err == nil; org++ {
+		s.document = s.workload.SelectDocument(org, 0)
+		var readers []process
+		err = waitUntil(s.ctx, "a search passes no barrier", func(ctx context.Context) error {
+			if err := s.document.NewPut().SendUntilAcknowledged(ctx); err != nil {
+				return err
+			}
+			response, err := s.api.Search(ctx, orgs[org].Name, client.SearchRequest{Query: "absentword", User: history.GetAdminName(0), Profile: true})
+			if err != nil {
+				return err
+			}
+			call := response.Profile.Rounds[0].Calls[0]
+			if call.WitnessCallCount == 0 || call.RefusedMS > 0 || call.Partitions[0].BarrierMS > 0 {
+				return fmt.Errorf("the call is %+v", call)
+			}
+			readers = slices.DeleteFunc(slices.Clone(s.cluster.Nodes), func(node process) bool { return node.Address != call.Node })
+			return nil
+		})
+		if err == nil {
+			err = s.runWithOverlay(blockTraffic(readers, s.cluster.Nodes), func() error {
+				return runInOrder(s.newWriteStep(s.document.NewPut()), s.newSearchStep(nil), s.newSearchStep(nil))
+			})
+		}
+	}
+	return err
+}

@@ -179,6 +179,7 @@ func (c *modelCluster) Score(request *pb.ScoreRequest) (answers []*pb.SearchResp
 		id, state := read.PartitionId, c.readReplica(read, c.omitsScoringBarrier && read.PartitionId == homeID || c.omitsSecondBarrier && request.Sample != nil)
 		answer := &pb.SearchResponse{Range: state.getRange(id).Encode(), Timestamp: state.positions[id], GenerationId: c.scoredGenerationID, CatalogId: c.catalogID}
 		answer.Timestamp += uint64(convertToBit(c.advancesTokens))
+		answer.ConfirmedTimestamp = answer.Timestamp
 		if id == homeID && read.MinTimestamp == 0 {
 			answer.MembershipTimestamp = new(state.membershipTimestamp)
 		}
@@ -232,7 +233,7 @@ func (c *modelCluster) scoreHome(request *pb.ScoreRequest) *pb.SearchResponse {
 		principals.Names = request.Principals.Names
 	}
 	return &pb.SearchResponse{
-		Range: state.getRange(homeID).Encode(), Timestamp: state.positions[homeID], CatalogId: c.catalogID, Principals: principals,
+		Range: state.getRange(homeID).Encode(), Timestamp: state.positions[homeID], ConfirmedTimestamp: state.positions[homeID], CatalogId: c.catalogID, Principals: principals,
 		GenerationId: cmp.Or(request.Search.GenerationId, state.generationID), Statistics: &pb.Statistics{TableId: 1},
 	}
 }

@@ -25,13 +25,17 @@ type Work struct {
 	Calls      float64 `json:"calls"`
 	Hedges     float64 `json:"hedges"`
 	Barriers   float64 `json:"barriers"`
+	// Witnesses counts the calls to them, and Refusals the calls that were repeated because of them.
+	Witnesses float64 `json:"witnesses"`
+	Refusals  float64 `json:"refusals"`
 	// SearchMS is the sum over all answered calls, also those off the critical path.
 	SearchMS float64 `json:"search_ms"`
 }
 
 func (w Work) addScaled(other Work, factor float64) Work {
 	return Work{w.Partitions + factor*other.Partitions, w.Rounds + factor*other.Rounds, w.Calls + factor*other.Calls,
-		w.Hedges + factor*other.Hedges, w.Barriers + factor*other.Barriers, w.SearchMS + factor*other.SearchMS}
+		w.Hedges + factor*other.Hedges, w.Barriers + factor*other.Barriers, w.Witnesses + factor*other.Witnesses, w.Refusals + factor*other.Refusals,
+		w.SearchMS + factor*other.SearchMS}
 }
 
 func classifyQuery(query Query) (Class, Work) {
@@ -40,6 +44,9 @@ func classifyQuery(query Query) (Class, Work) {
 		for _, call := range round.Calls {
 			if work.Calls++; call.IsHedge {
 				work.Hedges++
+			}
+			if work.Witnesses += float64(call.WitnessCallCount); call.RefusedMS > 0 {
+				work.Refusals++
 			}
 			for _, partition := range call.Partitions {
 				partitions[partition.ID] = true

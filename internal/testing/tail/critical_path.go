@@ -20,6 +20,8 @@ const (
 	StageEarlierCall  Stage = "earlier_call"
 	StageRequest      Stage = "request"
 	StageBarrier      Stage = "barrier"
+	StageWitness      Stage = "witness"
+	StageRefusal      Stage = "refusal"
 	StageIndex        Stage = "index"
 	StageNodeQueue    Stage = "node_queue"
 	StageRun          Stage = "run"
@@ -95,4 +97,6 @@ func (p criticalPath) addCall(call api.CallProfile, router string) {
 	}
 	p[wait{StageBarrier, cmp.Or(longest.Voter, call.Node)}] += longest.BarrierMS
 	p[wait{StageReply, router}] += call.ReplyMS
+	p[wait{StageWitness, router}] += call.WitnessMS
+	p[wait{StageRefusal, call.Node}] += call.RefusedMS
 }

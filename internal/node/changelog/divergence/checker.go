@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/raftgroup"
 	"github.com/genswitch/genswitch/internal/node/changelog/timing"
@@ -38,8 +39,9 @@ type Checker struct {
 	comparisons map[raftgroup.MemberID]*digestComparison
 	// hasSeenDifference keeps Evaluate cheap while all replicas are equal.
 	hasSeenDifference bool
-	// confirmedIndex is the greatest index for which ConfirmIndex has returned true.
-	confirmedIndex uint64
+	// comparedIndex and confirmedIndex are the greatest indexes for which CompareIndex and ConfirmIndex return true.
+	comparedIndex, confirmedIndex uint64
+	awaited                       awaitedSet
 	// requestIndex is the greatest argument of AdmitRequest.
 	requestIndex uint64
 }
@@ -55,6 +57,7 @@ func (c *Checker) RetainMembers(membership *pb.RaftMembership) {
 	maps.DeleteFunc(c.comparisons, func(peer raftgroup.MemberID, _ *digestComparison) bool {
 		return !raftgroup.ContainsMember(membership, peer)
 	})
+	c.RetainAwaitedMembers(raftgroup.ListMembers(membership))
 }
 
 func (c *Checker) getComparison(peer raftgroup.MemberID) *digestComparison {
@@ -88,7 +91,7 @@ func (c *Checker) AddDigests(entryCount int, getDigest func(offset int) uint64) 
 // ReceiveDigest compares remote now, or once its index is applied. It retains remote.
 func (c *Checker) ReceiveDigest(sender raftgroup.MemberID, remote *pb.RaftDigest) (isReplyDue bool) {
 	comparison := c.getComparison(sender)
-	comparison.confirmedIndex, comparison.requestedIndex = remote.ConfirmedIndex, max(comparison.requestedIndex, remote.RequestedIndex)
+	comparison.last, comparison.requestedIndex = remote, max(comparison.requestedIndex, remote.RequestedIndex)
 	comparison.recordResult(&c.own, remote.ComparedIndex, remote.IsDifferent)
 	comparison.addPending(remote)
 	c.comparePending(comparison)
@@ -106,13 +109,13 @@ func (c *Checker) DescribeDigest(recipient raftgroup.MemberID, requestedIndex ui
 	digest, _ := c.own.findDigest(c.own.lastIndex)
 	return &pb.RaftDigest{
 		AppliedIndex: c.own.lastIndex, Digest: digest, ConfirmedIndex: c.confirmedIndex,
-		ComparedIndex: comparison.index, IsDifferent: comparison.isDifferent, RequestedIndex: requestedIndex,
+		ComparedIndex: comparison.index, IsDifferent: comparison.isDifferent, RequestedIndex: requestedIndex, AwaitedMembers: c.awaited.members,
 	}
 }
 
-// AdmitRequest reports whether to ask voters for their digests at index: it is unconfirmed, and no earlier request covers it.
+// AdmitRequest reports whether to ask voters for their digests at index: it is not compared yet, and no earlier request covers it.
 func (c *Checker) AdmitRequest(index uint64) bool {
-	isNew := index > max(c.requestIndex, c.confirmedIndex)
+	isNew := index > max(c.requestIndex, c.comparedIndex)
 	c.requestIndex = max(c.requestIndex, index)
 	return isNew
 }
@@ -135,23 +138,51 @@ func (c *Checker) Evaluate(status Status) Verdict {
 }
 
 func (c *Checker) hasEqualQuorum(status Status, index uint64) bool {
-	return raftgroup.HasMajority(status.Membership, func(voter uint64) bool {
-		return raftgroup.MemberID(voter) == status.MemberID || c.getComparison(raftgroup.MemberID(voter)).isEqualThrough(index)
-	})
+	return raftgroup.HasMajority(status.Membership, func(voter uint64) bool { return c.HasApplied(status, voter, index) })
 }
 
-// ConfirmIndex reports whether a quorum has applied index with the digest of this replica, which must have applied it.
+// CompareIndex reports whether a quorum has applied index with the digest of this replica, which must have applied it.
+func (c *Checker) CompareIndex(status Status, index uint64) bool {
+	if index > c.comparedIndex && c.hasEqualQuorum(status, index) {
+		c.comparedIndex = index
+	}
+	return index <= c.comparedIndex
+}
+
+// ConfirmIndex is CompareIndex that counts only the voters whose awaited members have applied index with that digest too.
 // No acknowledgement or answer may reflect the entry before that, however long it takes.
 func (c *Checker) ConfirmIndex(status Status, index uint64) bool {
-	// The word of one equal voter, usually the leader, spares a learner or a larger group the requests to all others.
-	hasConfirmed := func(voter uint64) bool {
-		comparison := c.getComparison(raftgroup.MemberID(voter))
-		return comparison.confirmedIndex >= index && comparison.isEqualThrough(index)
+	isMissing := func(member uint64) bool {
+		return !c.HasApplied(status, member, index) && !fault.IsInjected(fault.IgnoreAwaitedMembers)
 	}
-	if index > c.confirmedIndex && (c.hasEqualQuorum(status, index) || slices.ContainsFunc(status.Membership.GetVoters(), hasConfirmed)) {
-		c.confirmedIndex = index
+	isCounted := func(voter uint64) bool {
+		if raftgroup.MemberID(voter) == status.MemberID {
+			return !slices.ContainsFunc(c.awaited.members, isMissing)
+		}
+		last := c.getComparison(raftgroup.MemberID(voter)).last
+		return c.HasApplied(status, voter, index) && last.GetAppliedIndex() >= index && !slices.ContainsFunc(last.AwaitedMembers, isMissing)
+	}
+	if index > c.confirmedIndex && raftgroup.HasMajority(status.Membership, isCounted) {
+		c.comparedIndex, c.confirmedIndex = max(c.comparedIndex, index), index
 	}
 	return index <= c.confirmedIndex
+}
+
+// HasApplied reports whether member is known to have applied index with the digest of this replica, which must have applied it.
+func (c *Checker) HasApplied(status Status, member, index uint64) bool {
+	return raftgroup.MemberID(member) == status.MemberID || c.getComparison(raftgroup.MemberID(member)).isEqualThrough(index)
+}
+
+// AdoptConfirmations takes the word of each equal voter, usually the leader, which spares the requests to all other members.
+// It returns the greatest indexes for which CompareIndex and ConfirmIndex return true.
+func (c *Checker) AdoptConfirmations(status Status) (comparedIndex, confirmedIndex uint64) {
+	for _, voter := range status.Membership.GetVoters() {
+		if comparison := c.comparisons[raftgroup.MemberID(voter)]; comparison != nil && !comparison.isDifferent {
+			c.confirmedIndex = max(c.confirmedIndex, min(comparison.index, comparison.last.GetConfirmedIndex()))
+		}
+	}
+	c.comparedIndex = max(c.comparedIndex, c.confirmedIndex)
+	return c.comparedIndex, c.confirmedIndex
 }
 
 // AllowsSnapshot keeps a snapshot at index from making recipient the equal of a leader that has diverged unnoticed. It

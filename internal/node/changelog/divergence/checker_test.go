@@ -45,6 +45,7 @@ func TestVerdictAndConfirmationFollowFromDigestsOfVoters(t *testing.T) {
 	equal, different := &pb.RaftDigest{AppliedIndex: appliedIndex, Digest: equalDigest}, &pb.RaftDigest{AppliedIndex: appliedIndex, Digest: otherDigest}
 	behind := &pb.RaftDigest{AppliedIndex: appliedIndex - 1, Digest: equalDigest}
 	confirmed := &pb.RaftDigest{AppliedIndex: appliedIndex, Digest: equalDigest, ConfirmedIndex: appliedIndex}
+	awaiting := &pb.RaftDigest{AppliedIndex: appliedIndex, Digest: equalDigest, AwaitedMembers: []uint64{1, 3}}
 	confirmedOther := &pb.RaftDigest{AppliedIndex: appliedIndex, Digest: otherDigest, ConfirmedIndex: appliedIndex}
 	for name, test := range map[string]struct {
 		membership               *pb.RaftMembership
@@ -66,12 +67,17 @@ func TestVerdictAndConfirmationFollowFromDigestsOfVoters(t *testing.T) {
 		"a tie":                       {membership: three, peers: peerDigests{2: confirmedOther}, verdict: Verdict{IsDiverged: true}},
 		"a tie that is won":           {membership: three, peers: peerDigests{2: different, 3: equal}, wasDiverged: true, isConfirmed: true},
 		"a tie that is lost":          {membership: three, peers: peerDigests{2: different, 3: different}, verdict: Verdict{IsDiverged: true, IsOutvoted: true}},
+		"an awaited voter lags":       {membership: three, peers: peerDigests{2: awaiting, 3: behind}},
+		"an awaited voter differs":    {membership: five, peers: peerDigests{2: awaiting, 3: different, 4: equal}},
+		"an awaited voter is equal":   {membership: three, peers: peerDigests{2: awaiting, 3: equal}, isConfirmed: true},
+		"a quorum awaits nobody":      {membership: five, peers: peerDigests{2: awaiting, 4: equal, 5: equal}, isConfirmed: true},
 		"a restart":                   {membership: three, wasDiverged: true, verdict: Verdict{IsDiverged: true}},
 	} {
 		checker := newChecker(test.peers)
 		for _, tick := range []int64{0, 1000} {
 			status := Status{MemberID: 1, Membership: test.membership, Tick: tick, IsDiverged: test.wasDiverged}
 			require.Equal(t, test.verdict, checker.Evaluate(status), name)
+			checker.AdoptConfirmations(status)
 			require.Equal(t, test.isConfirmed, checker.ConfirmIndex(status, appliedIndex), name)
 		}
 	}

@@ -33,8 +33,8 @@ type digestComparison struct {
 	// index is the last at which they were equal, or with isDifferent, the first at which they were found to differ.
 	index       uint64
 	isDifferent bool
-	// confirmedIndex is the last RaftDigest.ConfirmedIndex of the peer.
-	confirmedIndex uint64
+	// last is the peer's last digest, or nil.
+	last *pb.RaftDigest
 	// requestedIndex is the greatest RaftDigest.RequestedIndex of the peer.
 	requestedIndex uint64
 	// pending holds the peer's digests that are ahead of this replica.

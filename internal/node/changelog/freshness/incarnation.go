@@ -1,5 +1,7 @@
 package freshness
 
+import "github.com/genswitch/genswitch/internal/base/witness"
+
 // Incarnation tells the copies of one data directory apart: a counter in the high 32 bits, and random
 // low bits. A start that the high-water mark does not vouch for takes a new one and proves every
 // replica. A voter stores it before it answers the proof, and from then on refuses earlier ones.
@@ -15,7 +17,7 @@ func (i Incarnation) GetSuccessor(randomBits uint32) Incarnation {
 
 // IsFencedBy is true in both directions for two copies that drew successors of the same incarnation.
 func (i Incarnation) IsFencedBy(other Incarnation) bool {
-	return i != other && i.GetCounter() <= other.GetCounter()
+	return witness.IsFenced(uint64(i), uint64(other))
 }
 
 // LogFreshness is what a node knows about its write-ahead log at a start.

@@ -32,7 +32,7 @@ func (l *rejectionList) keepMostRecent() {
 
 func (m *Matcher) passesACL(ordinal Ordinal, id identity, encoded payload) bool {
 	isPassed := m.subject.passesACL(encoded)
-	if isPassed || m.subject.names == nil {
+	if isPassed || !m.subject.isForwarded {
 		return isPassed
 	}
 	if l, written := &m.rejections, decodeEntry(id, encoded).WriteTimestamp; written > l.floor {
@@ -46,7 +46,7 @@ func (m *Matcher) passesACL(ordinal Ordinal, id identity, encoded payload) bool 
 // GetRejectionTimestamp returns a position after which no ACL write has kept a document from a search that skips only those outside
 // GetGrants, and asks m about the others. The grants still name each document that the subject could read at that position or later.
 func (m *Matcher) GetRejectionTimestamp() keyspace.Timestamp {
-	if m.subject.names == nil {
+	if !m.subject.isForwarded {
 		return m.view.ACLRevision
 	}
 	return min(max(m.grantsTimestamp, m.findLastLoss()), m.view.ACLRevision)
@@ -55,24 +55,42 @@ func (m *Matcher) GetRejectionTimestamp() keyspace.Timestamp {
 // findLastLoss returns a position at or after the last write to each rejected document that the subject could read since then.
 // Most rejected documents were never readable: the newest segments are too small for masks.
 func (m *Matcher) findLastLoss() keyspace.Timestamp {
-	l, v := &m.rejections, m.view
+	l := &m.rejections
 	if l.keepMostRecent(); len(l.recent) == 0 {
 		return 0
-	} else if v.Size.DocumentCount < minIndexedDocuments {
-		return l.recent[0].writeTimestamp
 	}
-	lists, recentGrants, lastRelease := v.org.getGrants(m.subject, nil)
-	if lists == nil {
-		return l.recent[0].writeTimestamp
-	}
-	timestamp := max(l.floor, lists.revision, lastRelease)
+	grants := m.loadGrants()
+	timestamp := max(l.floor, grants.floor)
 	for _, rejected := range l.recent {
 		if rejected.writeTimestamp <= timestamp {
 			break
-		} else if slices.ContainsFunc(m.subject.ids, func(id principalID) bool { return lists.hasGrant(id, rejected.ordinal) }) ||
-			slices.ContainsFunc(recentGrants, func(ordinals []uint32) bool { return slices.Contains(ordinals, uint32(rejected.ordinal)) }) {
+		} else if grants.contains(rejected.ordinal) {
 			return rejected.writeTimestamp
 		}
 	}
 	return min(timestamp, l.recent[0].writeTimestamp)
+}
+
+// subjectGrants names every document that a subject could read at floor or later.
+type subjectGrants struct {
+	ids []principalID
+	// lists is nil if the organization has no index of its grants.
+	lists  *grantLists
+	recent [][]uint32
+	floor  keyspace.Timestamp
+}
+
+func (m *Matcher) loadGrants() subjectGrants {
+	g := subjectGrants{ids: m.subject.ids}
+	if m.view.Size.DocumentCount >= minIndexedDocuments {
+		if g.lists, g.recent, g.floor = m.view.org.getGrants(m.subject, nil); g.lists != nil {
+			g.floor = max(g.floor, g.lists.revision)
+		}
+	}
+	return g
+}
+
+func (g *subjectGrants) contains(ordinal Ordinal) bool {
+	return g.lists == nil || slices.ContainsFunc(g.ids, func(id principalID) bool { return g.lists.hasGrant(id, ordinal) }) ||
+		slices.ContainsFunc(g.recent, func(ordinals []uint32) bool { return slices.Contains(ordinals, uint32(ordinal)) })
 }

@@ -30,7 +30,14 @@ type Search struct {
 	// MaxWriteTimestamp is that of pb.PartitionRead.
 	MaxWriteTimestamp keyspace.Timestamp
 	Columns           *ColumnCache
+	// LastDependency is set by FindHits. The writes to documents and memberships after it have not changed the result.
+	LastDependency keyspace.Timestamp
+
+	// tracker is nil unless TrackWritesAfter has returned true.
+	tracker *writeTracker
 }
+
+func (s *Search) isRanked() bool { return s.Request.Sort == nil && s.Lookup.HasScores() }
 
 // matchList is the matches of a Search on all pages.
 type matchList struct {
@@ -48,10 +55,11 @@ type matchList struct {
 var matchListPool = sync.Pool{New: func() any { return new(matchList) }}
 
 // FindHits returns the hits, and sets the counts of answer that the request asks for. It sets the fields of options that involve the catalog.
-func (s *Search) FindHits(ctx context.Context, options search.Options, answer *pb.SearchResponse) ([]search.Hit, error) {
+func (s *Search) FindHits(ctx context.Context, options search.Options, answer *pb.SearchResponse) (hits []search.Hit, _ error) {
 	matcher := s.Documents.NewMatcher(s.Subject, s.Filter)
 	s.setOptions(&options, matcher, answer)
-	isRanked := s.Request.Sort == nil && s.Lookup.HasScores()
+	defer func() { s.LastDependency = s.findLastDependency(matcher, hits) }()
+	isRanked := s.isRanked()
 	if answer.RejectionTimestamp = uint64(s.Documents.ACLRevision); isRanked && !s.Request.CountTotal {
 		defer func() { answer.RejectionTimestamp = uint64(matcher.GetRejectionTimestamp()) }()
 	}
@@ -93,6 +101,7 @@ func (s *Search) FindHits(ctx context.Context, options search.Options, answer *p
 func (s *Search) setOptions(options *search.Options, matcher *catalog.Matcher, answer *pb.SearchResponse) {
 	options.Accept = func(ordinal search.Ordinal, textTimestamp uint64) bool {
 		if !matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(textTimestamp)) {
+			s.tracker.recordRejection(catalog.Ordinal(ordinal))
 			return false
 		}
 		isTooRecent := s.MaxWriteTimestamp != 0 && s.Documents.GetDocument(catalog.Ordinal(ordinal)).WriteTimestamp > s.MaxWriteTimestamp
@@ -144,6 +153,7 @@ func (l *matchList) listCandidates() (*bitset.BitSet, error) {
 	if l.Filter.CountConditions() <= maxColumnConditions {
 		l.Filter.RetainMatches(candidates, l.retainByCondition)
 	}
+	l.tracker.addCandidates(candidates)
 	return candidates, l.err
 }
 

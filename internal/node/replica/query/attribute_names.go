@@ -1,6 +1,8 @@
 package query
 
 import (
+	"math"
+
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -36,7 +38,7 @@ func (w *worker) limitAttributeNames(v *view, principals *pb.Principals, maxWrit
 	if !parser.MayHaveCondition(w.request) || principals == nil && !v.isHome(w.request.Org) {
 		return
 	}
-	v.replica.UnpinState()
+	v.replica.AddDependency(math.MaxUint64) // The names of attributes are not part of a view.
 	v.attributes = &readableAttributes{catalog: v.Catalog, checkpoint: w.yieldIfDue, maxWriteTimestamp: maxWriteTimestamp, getSubject: func() *catalog.Subject {
 		if v.isHome(w.request.Org) {
 			return v.Catalog.ResolveUser(w.request.User)

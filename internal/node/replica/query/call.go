@@ -28,6 +28,8 @@ type call struct {
 	ctx     context.Context
 	request *pb.SearchRequest
 	isHedge bool
+	// tracksWrites leaves the dependencies to rankDocuments, which may find that a page has none among the recent writes.
+	tracksWrites bool
 	// reads, replicas, views and timings are parallel.
 	reads    []*pb.PartitionRead
 	replicas []Replica

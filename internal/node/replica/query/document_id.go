@@ -17,10 +17,11 @@ func (w *worker) findPinnedDocument(v *view, statistics *search.Statistics) (*se
 	if !v.mayHaveDocumentID(w.request.Org, w.query) {
 		return nil, nil
 	}
-	v.replica.UnpinState()
 	stored, err := w.config.Store.GetDocument(w.request.Org, w.query.DocumentID)
-	if err != nil || !stored.IsLive() {
+	if err != nil {
 		return nil, err
+	} else if v.replica.AddDependency(stored.GetLastTimestamp()); !stored.IsLive() {
+		return nil, nil
 	}
 	ordinal, isFound := v.Catalog.FindOrdinal(stored.Key.DocumentHash, keyspace.Timestamp(stored.TextTimestamp))
 	if !isFound {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"math"
 
@@ -134,10 +135,16 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	} else if fault.IsInjected(fault.IgnoreFilters) {
 		filter = nil
 	}
-	hits, err := (&listing.Search{
+	listed := &listing.Search{
 		Request: request, Filter: filter, Lookup: lookup, Documents: v.Catalog, Subject: subject, IsIndexStale: v.IsStale,
 		MaxWriteTimestamp: keyspace.Timestamp(limits.maxWriteTimestamp), Columns: w.columns,
-	}).FindHits(w.ctx, options, answer)
+	}
+	// Counted statistics and corrections depend on every document.
+	if !w.tracksWrites || cmp.Or(request.Statistics, answer.Statistics).TableId == 0 || request.CorrectsTypos || !listed.TrackWritesAfter(v.confirmedTimestamp, &options) {
+		v.dependOnAllWrites()
+	}
+	hits, err := listed.FindHits(w.ctx, options, answer)
+	v.replica.AddDependency(listed.LastDependency)
 	if err == nil && request.CountTotal {
 		err = w.chargePage((&pb.SearchResponse{Facets: answer.Facets, RangeCounts: answer.RangeCounts, GroupSample: answer.GroupSample}).SizeVT())
 	}

@@ -53,6 +53,7 @@ func (w *worker) scorePartition(v *view, principals *pb.Principals, limits rankL
 	answer := &pb.SearchResponse{}
 	err := w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(principals) }, limits, answer)
 	answer.GenerationUuid, answer.CatalogId, answer.Timestamp = v.generation.GetSettings().Uuid, w.catalogIDOffset+v.CatalogNumber, uint64(v.Clock)
+	answer.ConfirmedTimestamp = uint64(v.confirmedTimestamp)
 	return answer, v.reportIndexError(w.request.Org, err)
 }
 

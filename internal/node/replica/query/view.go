@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -29,7 +30,7 @@ const (
 // Source holds the partition replicas of a node.
 type Source interface {
 	// ReadReplicas calls read with a replica for each of reads, which has applied MinTimestamp if that is not 0, and otherwise
-	// has passed a read barrier. The store stays open until read returns. It records its waits in timings, which is parallel to reads.
+	// has passed a read barrier or set its timings' Reader. The store stays open until read returns. It records its waits in timings, which is parallel to reads.
 	ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, timings []*pb.PartitionTimings, read func([]Replica) error) error
 }
 
@@ -37,10 +38,11 @@ type Source interface {
 type Replica interface {
 	// ReadState calls read with the current state, and again if a split overlapped that call.
 	ReadState(read func(State) error) error
-	// PinState declares that a successful call depends on no later record, so that only the earlier ones are confirmed before its reply.
-	PinState()
-	// UnpinState must precede any further read of the store's registers, or of the catalog outside a pinned view. It may be called concurrently.
-	UnpinState()
+	// AddDependency declares that a successful call depends on no write to its organization after the greatest timestamp, and starts
+	// their confirmation. Without any, all applied records are confirmed before the reply. It may be called concurrently.
+	AddDependency(timestamp keyspace.Timestamp)
+	// FindConfirmedTimestamp returns a position up to which all writes are confirmed. clock is that of any State.
+	FindConfirmedTimestamp(clock keyspace.Timestamp) keyspace.Timestamp
 	// ListMembershipChanges returns those of org, which must be split, after a position. It returns nil if they are unknown or over maxCount.
 	ListMembershipChanges(org string, after keyspace.Timestamp, maxCount int) *pb.MembershipList
 	// RecordSearch counts a search toward the partition's load.
@@ -121,6 +123,8 @@ type view struct {
 	// generation is nil, and View is unset, after a wrong guess.
 	generation  *composite.Generation
 	recencyTime int64
+	// confirmedTimestamp is a result of Replica.FindConfirmedTimestamp.
+	confirmedTimestamp keyspace.Timestamp
 	// attributes is nil unless worker.limitAttributeNames has set it.
 	attributes *readableAttributes
 }
@@ -138,9 +142,10 @@ func (c *call) pinViews(guessedID uint64) error {
 		v, org, partitionStart := &c.views[i], c.request.Org, time.Now()
 		replica.RecordSearch(org)
 		v.replica, v.recencyTime = replica, getRecencyTime(start)
+		var appliedClock keyspace.Timestamp
 		err := replica.ReadState(func(current State) (err error) {
 			v.release()
-			v.State = current
+			v.State, appliedClock = current, current.Clock
 			if err := current.ClosedScopes.CheckOrg(org); err != nil {
 				return err
 			}
@@ -170,9 +175,16 @@ func (c *call) pinViews(guessedID uint64) error {
 		} else if err != nil {
 			return err
 		}
-		replica.PinState()
+		if v.confirmedTimestamp = replica.FindConfirmedTimestamp(appliedClock); v.generation != nil && !c.tracksWrites {
+			v.dependOnAllWrites()
+		}
 	}
 	return nil
+}
+
+// dependOnAllWrites adds the dependency on the whole of v. An organization without a revision may have left the catalog.
+func (v *view) dependOnAllWrites() {
+	v.replica.AddDependency(cmp.Or(v.Catalog.Revision, math.MaxUint64))
 }
 
 func (v *view) release() {

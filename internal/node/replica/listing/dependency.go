@@ -1,0 +1,75 @@
+package listing
+
+import (
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+)
+
+// writeTracker finds the recent writes without which a ranked search would have another page.
+//
+// Such a write is to a hit, or has taken a document off the page. So the search also proposes the texts that those writes have
+// replaced. The catalog rejects them, like the documents that have lost their reader or no longer pass the filter.
+type writeTracker struct {
+	writes []catalog.Write
+	floor  keyspace.Timestamp
+	// ordinalBits has bit ordinal%64 set for each of writes.
+	ordinalBits uint64
+	rejected    []catalog.Ordinal
+}
+
+// TrackWritesAfter prepares FindHits to set s.LastDependency to confirmed or less, unless a later write may have changed the hits.
+// It returns false if the search may depend on every write. options must be complete.
+func (s *Search) TrackWritesAfter(confirmed keyspace.Timestamp, options *search.Options) bool {
+	if !s.isRanked() || s.Request.CountTotal || s.Request.GroupBy != "" || s.IsIndexStale || s.Lookup.GetTime != nil || options.Pinned != nil {
+		return false
+	}
+	t, replaced := &writeTracker{}, make([]search.Text, 0, 16)
+	t.writes, t.floor = s.Documents.ListWritesAfter(confirmed)
+	for _, write := range t.writes {
+		if t.ordinalBits |= 1 << (write.Ordinal % 64); write.ReplacedTextTimestamp != 0 {
+			replaced = append(replaced, search.Text{Ordinal: search.Ordinal(write.Ordinal), Timestamp: uint64(write.ReplacedTextTimestamp)})
+		}
+	}
+	if t.floor >= s.Documents.Revision || !s.Lookup.IncludeRemoved(replaced) {
+		return false
+	}
+	s.tracker = t
+	return true
+}
+
+// recordRejection does nothing if t is nil.
+func (t *writeTracker) recordRejection(ordinal catalog.Ordinal) {
+	if t != nil && t.ordinalBits>>(ordinal%64)&1 != 0 && !fault.IsInjected(fault.IgnoreRecentWrites) &&
+		slices.ContainsFunc(t.writes, func(write catalog.Write) bool { return write.Ordinal == ordinal }) {
+		t.rejected = append(t.rejected, ordinal)
+	}
+}
+
+// addCandidates keeps the written documents among candidates, which reflect only their latest states. It does nothing if t is nil.
+func (t *writeTracker) addCandidates(candidates *bitset.BitSet) {
+	for i := 0; t != nil && i < len(t.writes); i++ {
+		if ordinal := uint(t.writes[i].Ordinal); ordinal < candidates.Len() {
+			candidates.Set(ordinal)
+		}
+	}
+}
+
+func (s *Search) findLastDependency(matcher *catalog.Matcher, hits []search.Hit) keyspace.Timestamp {
+	t := s.tracker
+	if t == nil {
+		return s.Documents.Revision
+	}
+	timestamp := max(t.floor, matcher.FindLastDependency(t.writes, t.rejected))
+	for _, write := range t.writes {
+		if slices.ContainsFunc(hits, func(hit search.Hit) bool { return catalog.Ordinal(hit.Ordinal) == write.Ordinal }) {
+			timestamp = max(timestamp, write.Timestamp)
+		}
+	}
+	return timestamp
+}
