@@ -92,6 +92,7 @@ are those of the commit and machine that an entry describes.
 | [Two rounds](two-rounds.md) | How few rounds can a split organization's search take? |
 | [Statistics table](statistics-table.md) | Where do a large organization's statistics come from? |
 | [One round](one-round.md) | Can a split organization's search take one round? |
+| [Witnesses](witnesses.md) | Can a search do without its read barrier? |
 | [Goodput](overload-goodput.md) | What keeps goodput up under overload, and searches fast beside an import? |
 | [Edit costs](edit-costs.md) | What do an edit and a hit cost in a replica, and why is there no mutable tail? |
 | [Bulk window](bulk-window.md) | Why did a bulk load leave the cores idle? |

@@ -83,7 +83,7 @@ It has one document, and no grant index; `TestNoDocumentIsMissedThatLostItsReade
 
 | Option | State |
 | --- | --- |
-| Witnesses: the router asks a second voter beside the search, so no barrier is in series | Next. In a simulation fitted to 100 machines, the largest organization's p99 was 146 ms before, 133 with witnesses alone, 112 with one round, and 81 with both. They need *skip marks*: a write waits for every voter, or for a quorum that has marked the late ones. Readers would need marks too, and one refused answer among eight costs the whole gain. |
+| [Witnesses](witnesses.md) in place of barriers | Built later. |
 | Read leases | Rejected. They were 14% faster than witnesses at light load in that simulation, but assume bounded clock drift, also while a machine is paused. A dead replica would block revocations until its lease ends. |
 | Typos and `name:value` | They take the earlier rounds, in which all partitions agree on the query's expansion. So does a router's first search in each generation. |
 | Guesses for an organization with synonyms, or with over 50,000 memberships | It takes home first. The router would need the analyzed synonyms, or a partial copy. |

@@ -1,0 +1,56 @@
+# Can a search do without its read barrier?
+
+## Problem
+
+A search took three round trips in series: the client's, the router's call, and the replica's [barrier](majority-reads.md). On 100 machines the barrier was the longest stage behind the router:
+5 ms for one partition and 13 for the largest organization at half of the load, and 12 and 38 in a build. No clock may decide whether an answer is fresh.
+
+## Options
+
+These figures are simulated: 99 machines with the delays and stalls of that run, the full load, 8 partitions for the largest organization, no readers, and searches at a tenth of their first cost so that no machine saturates.
+Four seeds of 1 s, or of 5 s where marked. With 1 s, single stalls decide the largest organization's p99.
+
+| Design | p50; p99, ms | The largest | In a build: all | The largest | Frames a query | Cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| Barriers | 15; 74 | 28; 114 | 41; 180 (5 s) | 84; 254 | 10.6 | 260 |
+| Barriers, home partition first | | | 41; 218 (5 s) | 110; 700 | 11.1 | 257 |
+| The router asks a voter to send its bound to the searcher: one hop less, and no change to writes | 13; 80 | 31; 135 | 36; 182 | 82; 246 | 13.9 | 278 |
+| Witnesses, and a search confirms all writes to its organization | 12; 78 | 28; 106 | 37; 179 | 78; 384 | 13.4 | 279 |
+| **Witnesses, and it confirms only what its page depends on** | 10; 51 | 18; 111 | 20; 124 (5 s) | 46; 235 | 12.7 | 272 |
+| A witness at the home partition only, whose log has the late replicas of all others | 9; 46 | 16; 104 | 19; 131 (5 s) | 46; 231 | 8.5 | 250 |
+| Leases | 8; 38 | 13; 48 | 14; 80 | 27; 109 | 6.2 | 237 |
+
+- **Witnesses halve the median and cost about 5% more CPU time.** I had expected no cost. But a busy replica shares one barrier among several searches, and 100 routers share nothing.
+- **Without the page's dependencies, they gain nothing in the tail.** A busy partition always has an unconfirmed record, and waiting for it is a barrier again.
+- **A witness at home only** needs a third fewer frames, with the same latency. It was not built: each write past a late replica also needs the home partition's majority, which raised the writes' p99 from 159 to 208 ms (175 with
+  witnesses). With a timeout of 15 ms and busier machines, that partition's log collapsed under those records.
+- **Leases** assume bounded clock drift, also while a machine is paused, and a dead replica would block revocations until its lease ends.
+
+## Awaited members
+
+The first design had *skip marks*: a confirmation waits for all voters, unless a quorum has marked the late ones up to that entry. I inverted it. Each digest lists the members that its sender awaits, and a bound follows the applied index for all others.
+
+- An empty list is the earlier protocol, so old releases, the control group and bulk loads need no case of their own. A member is awaited only while it serves one witnessed search for every 64 entries.
+- A late member costs one timeout, and not one for each entry. It sees that it is skipped, and passes barriers in place of being refused.
+- The timeout is half the p99 of the node's own writes. A fixed 15 ms refused 12% of the largest organization's searches in the simulated build, and 40 ms would quadruple the p99 of a quiet cluster with one slow machine (by arithmetic).
+- A replica reports the last index at which it has *equaled* a quorum, and not its applied index. Otherwise one that has applied a revocation wrongly would pass the bound.
+
+A refused reply doubles a late replica's work. So the router sends the next 16 to 64 calls to that node without witnesses, and none with them while it is congested. In `TestRefusalsAddLittleWorkToALateReplica`, that bounds the extra work at 2%.
+
+## What a page depends on
+
+Confirming only the hits could show a document as deleted that a later search finds again. The search must also know which recent writes have taken a document off its page.
+
+| Option | Verdict |
+| --- | --- |
+| Search the confirmed state too, restricted to the written documents | Rejected on paper. It needs old views and their files, and a further plan for each segment. |
+| Analyze the replaced texts | Rejected on paper: about 70 µs for each write and search. |
+| **Shorten the delete lists of the view** | Chosen. The replaced texts are still in their segments. The search proposes them only if they can enter the page, and the catalog rejects them as it does in a stale view. |
+
+A rejected document counts only if the user is among its grants, which outlive an ACL. If a replaced text was never indexed, or a merge has dropped it, the search confirms everything.
+`TestPageIsEqualInEveryStateFromItsLastDependencyOn` compares each page with that of every earlier state. A query that may be a document's ID had confirmed the whole partition, and now depends on that document alone.
+
+## The model
+
+`TestWitnessedReadReflectsEveryConfirmedEntryUnlessARuleIsOmitted` runs the router's real validation. Its 14 scenarios have restarts, snapshots, a reader, paused copies, a wrong digest, a recovery, a split and moves, in about 2 million states.
+All are safe, and each of 12 omitted rules gives a stale read. It assumes Raft, has no elections, and reduces a recovery to one survivor.
