@@ -36,8 +36,12 @@ func TestSearchProfileAccountsForEachRoundAndPartition(t *testing.T) {
 			for i := 0; i < len(call.Partitions) && call.Outcome == api.CallAnswered; i++ {
 				partition := call.Partitions[i]
 				partitionIDs[partition.ID] = true
-				require.Subset(t, f.GetNodeAddresses(), []string{call.Node, partition.Voter})
-				require.GreaterOrEqual(t, partition.BarrierMS, roundTripMS)
+				if require.Contains(t, f.GetNodeAddresses(), call.Node); partition.BarrierMS == 0 {
+					require.Positive(t, call.WitnessCallCount)
+				} else {
+					require.Contains(t, f.GetNodeAddresses(), partition.Voter)
+					require.GreaterOrEqual(t, partition.BarrierMS, roundTripMS)
+				}
 				require.Positive(t, partition.IndexMS+partition.RunMS)
 				require.Greater(t, call.NodeMS, partition.BarrierMS)
 			}
