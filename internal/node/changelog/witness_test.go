@@ -132,7 +132,7 @@ func TestMemberWithoutWitnessedReadsCostsNoMessages(t *testing.T) {
 }
 
 func TestPeerThatIsAlwaysLateReturnsRarely(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		const step = 50 * time.Millisecond
 		var backoff latenessBackoff
 		returnCount := 0

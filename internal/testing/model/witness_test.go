@@ -156,7 +156,7 @@ func (m *witnessModel) listSuccessors(s witnessState, visit func(witnessState)) 
 	}
 	for id := range int8(memberCount + 1) {
 		isRunning := slices.Contains(m.listMembers(), id) || id == earlierCopy && m.isCopied && s.hasFault
-		if next := s; isRunning && !s.replies[id].isSet && !(m.recovers && s.hasFault && id != m.faulty && id != m.reader) {
+		if next := s; isRunning && !s.replies[id].isSet && (!m.recovers || !s.hasFault || id == m.faulty || id == m.reader) {
 			if next.replies[id] = m.describeProcess(&s, id); next.replies[id].isSet {
 				visit(next)
 			}
