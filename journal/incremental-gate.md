@@ -42,3 +42,11 @@ and the periodic audit always scans whole. A review of the design found that one
 3.75 million documents on 3 nodes and 6 cores are ten times `standard`'s for each core. Under traffic, the two gates of one run took 1.68 and 1.56 s with their cutovers.
 In a profile of a smaller run, the catalog's digest was 42% of a gate, the generations 35% and the store 21%. Caching each catalog page's digest under a hash of its bytes
 would still see damage in place, but would save only the first part, so it was not built. The gate remains linear in a node's documents.
+
+## After a restart
+
+Loading a catalog reads every row, and now summarizes them too. With 3 million short documents on one node and 4 shared cores, the first gate after a restart took 0.62 and 0.75 s in place of 2.8 and 3.0.
+The restart's CPU time did not change beyond its noise of 14 to 18 s.
+
+**The restart itself still scans the store,** at 5 to 6 µs a document. Of a profile with one full gate, encoding catalog entries was 31%, half of it cache misses on principals' names; attaching segments 20%; and the store's iterator 17%.
+A stored image of the catalog would remove those, but was not built. It needs a rule for each change without a position, as the summary does not, since a wrong summary costs a scan and a wrong catalog leaks documents. An erasure must also reach the image.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
@@ -101,29 +102,46 @@ func (s summarizer) replaceBuckets(ctx context.Context, previous []rowBucket, ch
 
 // appendBuckets appends new buckets for all rows of keys.
 func (s summarizer) appendBuckets(ctx context.Context, buckets []rowBucket, keys keyspace.Range) ([]rowBucket, error) {
-	var last *rowBucket
-	var lastKey keyspace.Key
+	var added bucketWriter
 	err := s.snapshot.ScanDocumentsInPlace(keys, func(document store.Document) error {
 		s.yielder.Yield()
-		// IDs with equal hashes stay in one bucket, because a scan cannot separate them.
-		if last == nil || last.org != document.Org || last.rowCount >= rowsPerBucket && document.Key != lastKey {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			buckets = append(buckets, rowBucket{firstKey: document.Key, org: document.Org})
-			last = &buckets[len(buckets)-1]
-		}
-		lastKey = document.Key
-		var digests catalog.Digests
-		acl := digests.AddDocument(document)
-		last.documents, last.liveACLs, last.allACLs = last.documents+digests.Documents, last.liveACLs+digests.ACLs, last.allACLs+acl
-		if last.rowCount++; document.IsLive() {
-			last.liveCount++
-		}
-		s.registers.addDocument(document, acl)
-		return nil
+		s.registers.addDocument(document, added.addRow(document))
+		return ctx.Err()
 	})
-	return buckets, err
+	return append(buckets, added.buckets...), err
+}
+
+// bucketWriter summarizes rows in key order.
+type bucketWriter struct {
+	buckets []rowBucket
+	lastKey keyspace.Key
+}
+
+// addRow returns the digest of the row's ACL.
+func (w *bucketWriter) addRow(document store.Document) (acl catalog.Digest) {
+	// IDs with equal hashes stay in one bucket, because a scan cannot separate them.
+	if count := len(w.buckets); count == 0 || w.buckets[count-1].org != document.Org || w.buckets[count-1].rowCount >= rowsPerBucket && document.Key != w.lastKey {
+		w.buckets = append(w.buckets, rowBucket{firstKey: document.Key, org: document.Org})
+	}
+	var digests catalog.Digests
+	last := &w.buckets[len(w.buckets)-1]
+	w.lastKey, acl = document.Key, digests.AddDocument(document)
+	last.documents, last.liveACLs, last.allACLs = last.documents+digests.Documents, last.liveACLs+digests.ACLs, last.allACLs+acl
+	if last.rowCount++; document.IsLive() {
+		last.liveCount++
+	}
+	return acl
+}
+
+// loadCatalog summarizes the rows that it reads for the catalog of loaded, so that the next gate need not read them again.
+func (r *replica) loadCatalog(loaded *state, stored *pb.StoredPartition) (*catalog.Catalog, error) {
+	var rows bucketWriter
+	start := time.Now()
+	documents, err := catalog.LoadAndVisit(r.registry.store.Reader, stored, func(document store.Document) { rows.addRow(document) })
+	if err == nil && len(rows.buckets) > 0 {
+		r.summary.Store(&storeSummary{loaded.keys, loaded.clock, loaded.catalogNumber, start, start, rows.buckets})
+	}
+	return documents, err
 }
 
 // RunSummaries keeps a recent storeSummary on each replica that expects a gate, until ctx ends. It must return before Close is called.

@@ -111,3 +111,16 @@ func TestExpiredSummaryIsReplacedByAFullScan(t *testing.T) {
 	require.NoError(t, r.updateSummary(t.Context()))
 	require.EqualValues(t, 200, sumBuckets(r.summary.Load())[splitOrg].liveCount)
 }
+
+func TestGateAfterARestartUsesTheRowsThatTheLoadHasRead(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(200)
+	require.NoError(t, r.reloadState(r.state.Load().catalog))
+	loaded := r.summary.Load()
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewACL(splitOrg, "77", 9, "user:owner"), storetest.NewDelete(splitOrg, "78", 9)}})
+	audit := captureAudit(t, r)
+	require.NoError(t, audit.compareAll(t.Context()))
+	require.False(t, audit.isCatalogDamaged)
+	require.EqualValues(t, 199, audit.documentCount)
+	require.Equal(t, loaded.scanTime, audit.summary.scanTime, "the audit has read all rows")
+}

@@ -33,6 +33,11 @@ func New() *Catalog { return &Catalog{dictionary: new(attribute.Dictionary), org
 
 // Load builds the catalog of a partition.
 func Load(reader store.Reader, partition *pb.StoredPartition) (*Catalog, error) {
+	return LoadAndVisit(reader, partition, func(store.Document) {})
+}
+
+// LoadAndVisit is Load that also passes each document row, in key order, to visit, which must not retain it.
+func LoadAndVisit(reader store.Reader, partition *pb.StoredPartition, visit func(store.Document)) (*Catalog, error) {
 	c, keys := New(), keyspace.DecodeRange(partition.Range)
 	erasures, err := reader.ListErasures(keys)
 	if err != nil {
@@ -48,7 +53,7 @@ func Load(reader store.Reader, partition *pb.StoredPartition) (*Catalog, error) 
 	if err := reader.ScanMemberships(keys, applyMembership); err != nil {
 		return nil, err
 	}
-	if err := c.loadDocuments(reader, keys); err != nil {
+	if err := c.loadDocuments(reader, keys, visit); err != nil {
 		return nil, err
 	}
 	if err := reader.ScanStatisticsTables(keys, c.setStatisticsTable); err != nil {
@@ -58,7 +63,7 @@ func Load(reader store.Reader, partition *pb.StoredPartition) (*Catalog, error) 
 }
 
 // loadDocuments builds each index of ordinals once, at its final size. Growing it would read the documents at random.
-func (c *Catalog) loadDocuments(reader store.Reader, keys keyspace.Range) error {
+func (c *Catalog) loadDocuments(reader store.Reader, keys keyspace.Range, visit func(store.Document)) error {
 	var org *Org
 	err := reader.ScanDocumentsInPlace(keys, func(document store.Document) error {
 		if org == nil || org.Name != document.Org {
@@ -66,6 +71,7 @@ func (c *Catalog) loadDocuments(reader store.Reader, keys keyspace.Range) error 
 			org.isLoading = true
 		}
 		org.setDocument(store.Update{Document: document, Timestamp: document.GetLastTimestamp()})
+		visit(document)
 		return nil
 	})
 	for _, org := range c.orgs {
