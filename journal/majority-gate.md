@@ -37,7 +37,9 @@ With partitions of up to 4 GB, on six virtual machines with stolen cores, both g
 | On a disk with less space than three times its text, the creation waited until every node had indexed 32 MiB in a cold worker. | The code, and the workers' CPU time | A node stops after 4 MiB if the index fits one and a half times. |
 
 On 100 machines with these changes, the two gates took 2.8 and 3.3 s. The last audits were those of partitions with 750,000 documents: each took up to 1.5 s on one core, and often started after all smaller ones.
-Some missed the grace period, and repeated their audit in 0.9 to 1.5 s. Starting the largest first, and computing the catalog's digests beside the comparison, should halve the gate; neither is built.
+Some missed the grace period, and repeated their audit in 0.9 to 1.5 s. Starting the largest first, and computing the catalog's digests beside the comparison, should halve the gate.
+
+Both are now built. The store, the catalog and each generation are read in steps of their own, which run on half of the cores in order of the partitions' sizes. A generation that differs is compared again, and repaired, only once the catalog has proved intact.
 
 ## Tests
 

@@ -121,3 +121,38 @@ Figures are the median and range of at least three runs on a 32-vCPU AMD EPYC vi
 Without AVX2, it takes 20 to 30% longer. This measures each scheme on each kind of text:
 
     go test ./internal/node/replica/generation/builder -run '^$' -bench Worker -benchtime 1x -corpus FILE.ndjson
+
+## Units of 128 MiB
+
+    go test ./internal/node/replica/generation/builder -run '^$' -bench Worker/one-org/benchmark -benchtime 1x -units 4 -unit-mib 128
+
+On 100 machines, workers took 14.5 ns a byte, and over a fifth of that in the kernel. This benchmark, which now reads a store in shuffled order as a build does, took 7.9 to 8.4 on a newer processor.
+It also showed why. Such a unit left a worker at 387 to 520 MiB, **above the 384 MiB at which it was stopped,** so each unit of a large partition started a new process.
+A virtual machine pays up to 2.7 ns for each byte of memory that its host has yet to back: that was 5.4 of 19.1 ns in one run with `english`, and almost nothing when freed memory was at hand.
+
+| Change | Effect |
+| --- | --- |
+| An idle-priority worker is kept up to one and a half times its budget. | One cold start for each worker, not for each unit |
+| The segment is assembled in the spent buffer of positions. | 445 to 397 MiB; 520 to 479 with `english` |
+| [Two workers for each free core, and one more](worker-yield.md#decision) | Six workers in place of eight at 2.5 free cores |
+| A partition is cut into 16 units, not 32. | Segments of 128 MiB from 2 GiB on, not from 4, for cheaper searches |
+| A unit's texts are located by ordinal, and its documents attached in the order of their timestamps. | The two lookups by hash were 3.6% of the nodes' samples in that build. Not measured alone. |
+
+**Half of the worker's time is out of reach.** Of its 7.6 ns, zstd takes 1.6, analysis 1.9, inversion 0.8, and postings 1.8. The largest function takes 0.9, at 20 cycles a token.
+An AVX-512 form of it needs four gathers for 16 positions, which I estimate at no less on these processors; it was not built.
+Units of 512 MiB would make short queries a fifth cheaper, but need 1.7 GB for each worker, and 10 to 20 s on a busy machine. Merges that queries repay make such segments instead.
+
+### The limit on 100 machines
+
+Estimates from that run, in ns for each byte of text. With 2.5 free cores on each machine, 28 s allow 20.7.
+
+| Part | In that run | Expected now | Follows |
+| --- | --- | --- | --- |
+| Workers | 19.7, indexing each text 1.47 times | 12 to 13 | The text |
+| First touch of the index cache on three replicas | 3 | 3 | The index |
+| Sending, receiving and writing, in the nodes | 2.3 | 3 | The index |
+| The same in the kernel and the tunnel | 3.4 | 4 | The index |
+| Plans, attaching and the gate's summary | 1.5 | 1 | The documents |
+
+So about 23 ns remain, or 31 s with 2.5 free cores and no tail. Each 0.01 of the index's size over the text's costs 0.3 ns.
+Receiving straight into the index cache, and writing from there with `O_DIRECT`, would save an estimated 1.4 ns.
