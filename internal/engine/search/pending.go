@@ -9,16 +9,17 @@ import (
 )
 
 const (
-	// A band is the pending documents with the highest bounds. The first has as many as the page
-	// lacks, and each later one is bandGrowth times larger.
+	// A band is the pending documents with the highest bounds. The first has as many as the page,
+	// and each later one is bandGrowth times larger.
 	bandGrowth  = 2
 	minBandSize = 8
 	// minPrefixBandSize is higher, because prefixes are scored by a pass over their completions for each band.
 	minPrefixBandSize = 256
 	bucketCount       = 64
 	// Pending documents are evaluated after each round of steps, each time that the considered documents have
-	// grown by consideredGrowth, and when there are maxPendingCount.
-	consideredGrowth = 2
+	// grown by consideredGrowth if minPendingPerHit are pending for each hit, and when there are maxPendingCount.
+	consideredGrowth = 16
+	minPendingPerHit = 8
 	maxPendingCount  = 1 << 14
 	// maxCheckedCount is the number of documents that the filter checks at a time.
 	maxCheckedCount = 256
@@ -49,7 +50,7 @@ func (s *ranker) evaluatePending() error { return s.evaluateBands(false) }
 // order of their bounds, the reads would jump between segments. So it takes bands by descending
 // bound, and each band in document order.
 func (s *ranker) evaluateBands(isPartial bool) error {
-	for bandSize := max(s.collector.limit-len(s.collector.heap), minBandSize); len(s.pending) > 0; bandSize *= bandGrowth {
+	for bandSize := max(s.collector.limit, minBandSize); len(s.pending) > 0; bandSize *= bandGrowth {
 		if s.prefixBound > 0 && !s.boundsEachDocument {
 			bandSize = max(bandGrowth*bandSize, minPrefixBandSize)
 		} else if s.prefixBound > 0 {
@@ -184,7 +185,6 @@ func (s *ranker) evaluateBatch(batch []pendingDocument, isChecked bool) error {
 		if s.collector.isCompetitive(&next.candidate) {
 			e.locateMatch(next)
 			s.collector.addCandidate(&next.candidate)
-			next.source.segment.PrefetchRecord(next.document)
 		}
 	}
 	return s.lookup.PassCheckpoint()
@@ -239,7 +239,7 @@ func (s *ranker) addPending(documents []pendingDocument, consideredCount int) er
 	if len(s.pending) >= maxPendingCount {
 		return s.evaluatePending()
 	}
-	if len(s.pending) < 4*s.collector.limit || s.consideredCount < s.nextEvaluationCount {
+	if len(s.pending) < minPendingPerHit*s.collector.limit || s.consideredCount < s.nextEvaluationCount {
 		return nil
 	}
 	// The best pending documents raise the threshold. The others wait, since it will rule out most of them.

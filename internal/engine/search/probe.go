@@ -131,6 +131,7 @@ func (s *prober) addLevels(levels segment.Levels, bounds *[segment.LevelCount]fl
 	documents, minSum, count := s.documents, s.getMinSum(), 0
 	s.levelPairs = extendSlice(s.levelPairs, len(documents))
 	sums, pairs := s.sums[:len(documents)], s.levelPairs[:len(documents)]
+	levels.Prefetch(documents)
 	for i, document := range documents {
 		pairs[i] = levels[document/2]
 	}

@@ -69,9 +69,8 @@ func (r *positionReader) prefetchLists() []positionRequest {
 	}
 	r.prefetcher.LoadAll()
 	for i := range requests {
-		r.prefetcher.AddBucket(requests[i].list, requests[i].start)
+		requests[i].list.PrefetchRange(requests[i].start, requests[i].end)
 	}
-	r.prefetcher.LoadAll()
 	return requests
 }
 

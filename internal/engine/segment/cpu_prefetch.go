@@ -5,13 +5,11 @@ import "unsafe"
 const cacheLineSize = 64
 
 // Prefetcher brings scattered bytes into the CPU cache. A cache miss takes some twenty times longer
-// alone than among others, and Go has no prefetch instruction, so it collects the addresses and then
-// loads them in one short loop.
-type Prefetcher struct {
-	addresses []*byte
-	// loadedBits keeps the compiler from removing the loads.
-	loadedBits byte
-}
+// alone than among others, so it collects the addresses and then requests them in one short loop.
+type Prefetcher struct{ addresses []*byte }
+
+// prefetchBytes starts loading data into the CPU cache.
+func prefetchBytes(data []byte) { prefetchPart(unsafe.SliceData(data), 0, uint(len(data))) }
 
 // addRange adds the cache lines of size bytes from data[offset], as far as they exist.
 func (p *Prefetcher) addRange(data []byte, offset, size int) {
@@ -67,40 +65,38 @@ func (p *Prefetcher) AddRecord(s *Segment, document uint32) {
 	p.addRange(s.documents.records, int(getUint32(s.documents.recordOffsets, int(document))), 2*cacheLineSize)
 }
 
-// PrefetchRecord starts loading the record of a document that is likely to be a hit.
-func (s *Segment) PrefetchRecord(document uint32) {
-	record := s.documents.records[min(int(getUint32(s.documents.recordOffsets, int(document))), len(s.documents.records)):]
-	prefetchBytes(record[:min(len(record), 4*cacheLineSize)])
+// LoadAll starts loading what has been added.
+func (p *Prefetcher) LoadAll() {
+	prefetchAddresses(p.addresses)
+	clear(p.addresses)
+	p.addresses = p.addresses[:0]
 }
 
-// LoadAll loads what has been added.
-func (p *Prefetcher) LoadAll() {
-	var loadedBits byte
-	for _, address := range p.addresses {
-		loadedBits |= *address
-	}
-	clear(p.addresses)
-	p.addresses, p.loadedBits = p.addresses[:0], loadedBits
-}
+// Prefetch starts loading the level of each of documents.
+func (l Levels) Prefetch(documents []uint32) { prefetchIndexed(&l[0], documents, 1, 1) }
 
 // AddTerm adds the header of a term of s.
 func (p *Prefetcher) AddTerm(s *Segment, term Term) {
 	p.addresses = append(p.addresses, &s.postings[term])
 }
 
-// AddSample adds what AddBucket reads.
+// AddSample adds what PositionList.PrefetchRange reads.
 func (p *Prefetcher) AddSample(l *PositionList, position uint32) {
 	if sample := position >> (l.lowWidth & 63) / bucketsPerSample; sample > 0 {
 		p.addresses = append(p.addresses, &l.data[sampleSize*(sample-1)])
 	}
 }
 
-// AddBucket adds what finding position in l most likely reads.
-func (p *Prefetcher) AddBucket(l *PositionList, position uint32) {
-	bucket := uint(position) >> (l.lowWidth & 63)
-	index := min(l.getSample(bucket), uint(l.count)) // The sample may be absent, and hold any value.
-	lowOffset := uint(l.lowOffset) + min(index+bucket%bucketsPerSample*3/2, uint(l.count))*uint(l.lowWidth)
-	p.addresses = append(p.addresses, &l.data[(uint(l.bucketsOffset)+bucket+index)/8], &l.data[lowOffset/8])
+// PrefetchRange starts loading what decoding the positions from start to end most likely reads first.
+func (l *PositionList) PrefetchRange(start, end uint32) {
+	// A bucket has 1 to 2 positions on average, and the index of the first is within about indexMargin of its estimate.
+	const indexMargin, sampleBytes = 16, 24
+	width := uint(l.lowWidth) & 31
+	bucket, bucketCount := uint(start>>width), uint(max(end, start)-start)>>width+1
+	index := l.getSample(bucket) // The sample may be absent, and hold any value.
+	first := index + max(bucket%bucketsPerSample*3/2, indexMargin) - indexMargin
+	prefetchPart(&l.data[0], (uint(l.bucketsOffset)+bucket&^(bucketsPerSample-1)+index)/8, sampleBytes+min(bucketCount/3, 2*cacheLineSize))
+	prefetchPart(&l.data[0], (uint(l.lowOffset)+first*width)/8, min(2*(bucketCount+indexMargin)*width/8, maxPrefetchedSize/2))
 }
 
 // maxPrefetchedSize is the part of a list after which the processor's own prefetcher takes over.

@@ -104,6 +104,7 @@ func (s *Segment) GetStart(document uint32) uint32 {
 // FindStarts replaces each of documents, which never decrease, by its GetStart.
 func (s *Segment) FindStarts(documents []uint32) {
 	starts := viewRows[uint32Row](s.documents.starts)
+	prefetchIndexed(&s.documents.starts[0], documents, 0, startSize)
 	for i, document := range documents {
 		documents[i] = starts[document].get()
 	}
@@ -119,9 +120,11 @@ func (s *Segment) getGranuleShift() uint { return s.documents.granuleShift & 31 
 func (s *Segment) FindDocuments(buffer, positions []uint32) []uint32 {
 	documents, shift := resize(buffer[:0], len(positions))[:len(positions)], s.getGranuleShift()
 	granules, ends := viewRows[uint32Row](s.documents.granules), viewRows[uint32Row](s.documents.starts)[1:]
+	prefetchIndexed(&s.documents.granules[0], positions, shift, 4)
 	for i, position := range positions {
 		documents[i] = granules[position>>shift].get()
 	}
+	prefetchIndexed(&s.documents.starts[0], documents, 0, startSize)
 	for i, position := range positions {
 		document := documents[i]
 		document += uint32(1 + maskBelow(position, ends[document].get()))

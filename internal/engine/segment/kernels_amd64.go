@@ -2,6 +2,9 @@ package segment
 
 import "golang.org/x/sys/cpu"
 
+// An integer of more than maxVectorWidth bits can span five bytes.
+const maxVectorWidth = 25
+
 //go:noescape
 func addLevelBoundsAVX2(sums []float32, levels []byte, bounds *[LevelCount]float32)
 
@@ -19,11 +22,6 @@ func decodePositionsAVX2(values []uint32, data *byte, bit, lowBit, bucket, width
 
 //go:noescape
 func selectByBitmapAVX2(positions []uint32, bitmap *byte, offset, shift uint32, indexes *[256][8]byte) (count int)
-
-// prefetchBytes starts loading data into the CPU cache.
-//
-//go:noescape
-func prefetchBytes(data []byte)
 
 func addLevelBounds(sums []float32, levels []byte, bounds *[LevelCount]float32) {
 	if cpu.X86.HasAVX2 {
@@ -82,8 +80,6 @@ func (l *PositionList) countBefore(buckets []uint32) {
 }
 
 func (l *PositionList) decodePositions(values []uint32, bucket, first uint) {
-	// Wider low bits can span five bytes.
-	const maxVectorWidth = 25
 	if hasAVX2AndBMI2 && l.lowWidth <= maxVectorWidth {
 		bit, lowBit := uint(l.bucketsOffset)+bucket+first, uint(l.lowOffset)+first*uint(l.lowWidth)
 		if hasAVX512VBMI2 {

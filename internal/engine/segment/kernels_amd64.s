@@ -257,18 +257,6 @@ group:
 	VZEROUPPER
 	RET
 
-// func prefetchBytes(data []byte)
-TEXT ·prefetchBytes(SB), NOSPLIT, $0-24
-	MOVQ data_base+0(FP), SI
-	MOVQ data_len+8(FP), CX
-
-loop:
-	PREFETCHT1 (SI)
-	ADDQ       $64, SI
-	SUBQ       $64, CX
-	JG         loop
-	RET
-
 // func selectByBitmapAVX2(positions []uint32, bitmap *byte, offset, shift uint32, indexes *[256][8]byte) (count int)
 TEXT ·selectByBitmapAVX2(SB), NOSPLIT, $0-56
 	MOVQ         positions_base+0(FP), SI

@@ -34,7 +34,4 @@ func (l *PositionList) decodePositions(values []uint32, bucket, first uint) {
 	l.decodePositionsPortable(values, bucket, first)
 }
 
-// prefetchBytes leaves sequential reads to the processor's own prefetcher.
-func prefetchBytes([]byte) {}
-
 func getPositionsPerSeek() int { return portablePositionsPerSeek }

@@ -48,6 +48,7 @@ type Layout struct {
 	// runCounts has, for a chunk at which runs start or end, the number that have done so by then.
 	runCounts   []chunkRun
 	frequencies []ChunkFrequency
+	columns     []uint32 // of compareFrequencies
 }
 
 // chunkRun is the chunks that contain a position. It is never empty, and end is exclusive.
@@ -252,6 +253,7 @@ func (l *Layout) ComputeChunkFrequencies(positions []uint32) []ChunkFrequency {
 		return nil
 	case l.chunkCount == 1:
 		l.frequencies = append(l.frequencies[:0], ChunkFrequency{0, l.maxChunkLength, uint32(len(positions))})
+	case l.compareFrequencies(positions):
 	case l.regularLength != 0:
 		l.frequencies = l.computeRegularFrequencies(positions)
 	default:

@@ -9,7 +9,7 @@ import (
 const NoTerm Term = math.MaxUint32
 
 // lookupBatchSize exceeds the number of cache misses that a core can have outstanding.
-const lookupBatchSize = 32
+const lookupBatchSize = 128
 
 // twoLineSpan bytes cover the cache line of their start and the next one.
 const twoLineSpan = cacheLineSize + 1

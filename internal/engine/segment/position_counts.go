@@ -27,9 +27,8 @@ func (c *PositionCounter) CountPositions(l *PositionList, extents []PositionRang
 	}
 	c.prefetcher.LoadAll()
 	for _, extent := range extents {
-		c.prefetcher.AddBucket(l, extent.Start)
+		l.PrefetchRange(extent.Start, extent.Start)
 	}
-	c.prefetcher.LoadAll()
 	l.countBefore(counts)
 	for i, extent := range extents {
 		counts[i] = l.countFrom(uint(counts[i]), uint(extent.Start), uint(extent.End))
