@@ -129,10 +129,14 @@ func hasTerm(sequence *queryplan.Sequence, term int) bool {
 	return false
 }
 
+func hasToken(sequence *queryplan.Sequence, term int) bool {
+	return slices.ContainsFunc(sequence.Tokens, func(token queryplan.Token) bool { return token.Term == term })
+}
+
 // findRequiredPhrase returns a phrase with term that every match of p contains, or nil.
 func (p *segmentPlan) findRequiredPhrase(term int) *queryplan.Sequence {
 	for _, phrase := range p.phrases {
-		if slices.ContainsFunc(phrase.Tokens, func(token queryplan.Token) bool { return token.Term == term }) {
+		if hasToken(phrase, term) {
 			return phrase
 		}
 	}

@@ -19,6 +19,10 @@ const (
 	prunedChampionCost, championCost = 0.5, 30
 	positionCost                     = 8
 	levelCost                        = 0.1
+	// A position costs denseProbeCost to look up in a list, and passedPositionCost for each that it passes there, up to sparseProbeCost.
+	denseProbeCost, passedPositionCost, sparseProbeCost = 2.5, 0.2, 25
+	// checkedDocumentCost is that of bounding a document, and checking a phrase in it.
+	checkedDocumentCost = 120
 	// A probe costs as much as documentsPerProbe documents of a window.
 	documentsPerProbe = 4
 	// Levels rule out most documents if the threshold is above prunedShare of the terms' bounds.

@@ -1,6 +1,12 @@
 package search
 
-import "github.com/genswitch/genswitch/internal/engine/segment"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
+	"github.com/genswitch/genswitch/internal/engine/segment"
+)
 
 // stepper chooses and takes the steps in the planner's current segment.
 type stepper struct {
@@ -19,16 +25,17 @@ func (s *stepper) takeStep() error {
 		return s.searchChampions(list)
 	}
 	if rarest := s.lists[0]; s.isRarestSearchedAlone() {
-		err := s.searchList(rarest)
+		err := s.searchList(rarest, nil)
 		s.lists = s.lists[1:]
 		return err
 	}
 	s.isFinished = true
-	switch {
-	case len(s.listed) > 0:
+	if len(s.listed) > 0 {
 		return s.searchListed()
-	case s.isConjunctive() && (s.isDrivenByPhrase() || s.isDrivenByRarest()):
-		return s.searchList(s.lists[0])
+	} else if driver := s.selectPhraseDriver(); driver.list != nil && s.isDrivenByPhrase(driver) {
+		return s.searchList(driver.list, driver.phrase)
+	} else if s.isConjunctive() && s.isDrivenByRarest() {
+		return s.searchList(s.lists[0], s.findRequiredPhrase(s.lists[0].term.index))
 	}
 	return s.scanner.searchWindows()
 }
@@ -47,12 +54,44 @@ func (s *stepper) searchListed() error {
 	return s.proposeDocuments(nil)
 }
 
-// isDrivenByPhrase reports whether the rarest required term is in a phrase whose occurrences rule out more than bounds do.
-func (s *stepper) isDrivenByPhrase() bool {
-	if s.lists[0].Levels == nil {
-		return s.findRequiredPhrase(s.lists[0].term.index) != nil
+// phraseDriver is a phrase that every match contains, and the list of its rarest token.
+type phraseDriver struct {
+	phrase *queryplan.Sequence
+	list   *termList
+}
+
+// selectPhraseDriver returns the phrase whose occurrences cost least to find, or none if checking the phrases in each document of the
+// rarest required list costs less.
+func (s *stepper) selectPhraseDriver() (best phraseDriver) {
+	if len(s.phrases) == 0 || !s.isConjunctive() {
+		return best
 	}
-	return s.hasRarePhrase() && s.getMinTermScore() < prunedShare*sumBounds(s.lists)
+	minCost := checkedDocumentCost * float64(s.lists[0].DocumentCount)
+	for _, phrase := range s.phrases {
+		var lists [2]*termList // the rarest two
+		for _, list := range s.lists {
+			if free := slices.Index(lists[:], nil); free >= 0 && hasToken(phrase, list.term.index) {
+				lists[free] = list
+			}
+		}
+		if lists[0] == nil {
+			continue
+		}
+		count := float64(lists[0].GetCount())
+		cost := min(denseProbeCost*count+passedPositionCost*float64(cmp.Or(lists[1], lists[0]).GetCount()), sparseProbeCost*count)
+		if lists[0] == s.lists[0] {
+			cost = min(cost, checkedDocumentCost*float64(s.lists[0].DocumentCount))
+		}
+		if cost <= minCost {
+			best, minCost = phraseDriver{phrase, lists[0]}, cost
+		}
+	}
+	return best
+}
+
+// isDrivenByPhrase reports whether the occurrences of a phrase rule out more than bounds do.
+func (s *stepper) isDrivenByPhrase(driver phraseDriver) bool {
+	return driver.list == s.lists[0] && driver.list.Levels == nil || s.isRare(driver.phrase) && s.getMinTermScore() < prunedShare*sumBounds(s.lists)
 }
 
 // isDrivenByRarest reports whether probing the other lists for the documents of the rarest costs less than windows.
@@ -91,9 +130,10 @@ func (s *stepper) selectChampions() (best *termList) {
 	}
 	cost := prunedChampionCost
 	if restBound >= s.getMinTermScore() {
-		if cost = championCost; s.hasRarePhrase() {
+		if driver := s.selectPhraseDriver(); driver.list != nil && s.isRare(driver.phrase) {
 			return nil
 		}
+		cost = championCost
 	}
 	if best == nil || cost*float64(best.Champions.GetCount()) > s.estimateFinishCost() {
 		return nil
@@ -101,18 +141,18 @@ func (s *stepper) selectChampions() (best *termList) {
 	return best
 }
 
-// hasRarePhrase reports whether the rarest required term is in a phrase that would hardly fill the page
-// with champions, if its words were independent.
-func (s *stepper) hasRarePhrase() bool {
-	const maxMatchesPerHit = 1024
-	phrase := s.findRequiredPhrase(s.lists[0].term.index)
-	if phrase == nil {
-		return false
-	}
+// isRare reports whether a required phrase would hardly fill the page with champions, if all required terms were independent.
+func (s *stepper) isRare(phrase *queryplan.Sequence) bool {
+	const maxMatchesPerHit = 512
 	positionCount := float64(s.source.segment.GetPositionCount())
 	matchCount := float64(s.lookup.view.counts.ChunkTokens + s.lookup.view.counts.TitleTokens)
 	for _, token := range phrase.Tokens {
 		matchCount *= float64(s.postings[token.Term].GetCount()) / positionCount
+	}
+	for _, list := range s.lists {
+		if list.isRequired && !hasToken(phrase, list.term.index) {
+			matchCount *= float64(list.DocumentCount) / float64(s.source.documentCount)
+		}
 	}
 	return matchCount < float64(maxMatchesPerHit*s.collector.limit)
 }
@@ -130,10 +170,9 @@ func (s *stepper) searchChampions(list *termList) error {
 	return nil
 }
 
-// searchList considers every document of list.
-func (s *stepper) searchList(list *termList) error {
+// searchList considers every document of list, or those that may have phrase unless that is nil.
+func (s *stepper) searchList(list *termList, phrase *queryplan.Sequence) error {
 	r, p, source, totalBound := &s.reader, s.prober, s.source.segment, sumBounds(s.lists)
-	phrase := s.findRequiredPhrase(list.term.index)
 	return s.visitReadable(&list.PositionList, func(positions []uint32) error {
 		if phrase != nil {
 			positions, _ = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
