@@ -118,7 +118,7 @@ func (s *chunkScanner) searchWindow() error {
 		s.summedCount++
 	}
 	s.firstLists = append(append(s.firstLists[:0], s.dense[:s.summedCount]...), s.sparse...)
-	w.prefetchRows()
+	w.prefetchRuns(s.dense)
 	s.sumTitles()
 	if 2*s.plausible[w.first/64:(w.end+63)/64].CountBits() < w.documentCount {
 		s.selectMarked(w.markChunks(0), s.firstLists)

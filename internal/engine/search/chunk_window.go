@@ -9,7 +9,7 @@ import (
 
 const (
 	// A window has maxWindowChunks in its runs, so that their sums and rows stay in the CPU's second cache.
-	maxWindowChunks = 1 << 16
+	maxWindowChunks = 1 << 15
 	// Finding a run in a list costs as much as summing positionsPerRun positions.
 	positionsPerRun = 48
 	// These bound the memory of a window, but for 64 very long documents.
@@ -147,9 +147,13 @@ func (w *chunkWindow) prefetchTitles(champions *segment.Champions) {
 	}
 }
 
-func (w *chunkWindow) prefetchRows() {
+// prefetchRuns starts loading the rows of the window's chunks, and the levels of lists.
+func (w *chunkWindow) prefetchRuns(lists []*termList) {
 	for _, run := range w.runs {
 		w.sums.PrefetchRows(w.source, run.first, run.end)
+		for _, list := range lists {
+			segment.Prefetch(list.Levels[run.first/2 : run.end/2])
+		}
 	}
 }
 

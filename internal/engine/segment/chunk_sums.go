@@ -73,9 +73,12 @@ func (c *ChunkSums) SelectChunks(words []uint64) {
 	clear(c.selected)
 	t, start, selected, lastChunk := c.table, c.firstPosition, c.selected, c.table.firstChunks[len(c.table.firstChunks)-1]-1
 	for i, word := range words {
-		for ; word != 0; word &= word - 1 {
-			chunk, end := c.base+uint32(64*i+bits.TrailingZeros64(word)), c.endPosition
-			if start = t.findStart(chunk, start); chunk < lastChunk {
+		// Marked chunks are often consecutive.
+		firsts, lasts := word&^(word<<1), word&^(word>>1)
+		for ; firsts != 0; firsts, lasts = firsts&(firsts-1), lasts&(lasts-1) {
+			start = t.findStart(c.base+uint32(64*i+bits.TrailingZeros64(firsts)), start)
+			chunk, end := c.base+uint32(64*i+bits.TrailingZeros64(lasts)), c.endPosition
+			if chunk < lastChunk {
 				end = t.findEnd(chunk, start, end)
 			}
 			for first, last := (start-c.firstPosition)>>selectionShift, (end-1-c.firstPosition)>>selectionShift; first <= last; first = first | 63 + 1 {

@@ -23,6 +23,9 @@ func decodePositionsAVX2(values []uint32, data *byte, bit, lowBit, bucket, width
 //go:noescape
 func selectByBitmapAVX2(positions []uint32, bitmap *byte, offset, shift uint32, indexes *[256][8]byte) (count int)
 
+//go:noescape
+func selectByBitmapAVX512(positions []uint32, bitmap []byte, offset, shift uint32) (count int)
+
 func addLevelBounds(sums []float32, levels []byte, bounds *[LevelCount]float32) {
 	if cpu.X86.HasAVX2 {
 		addLevelBoundsAVX2(sums, levels, bounds)
@@ -41,7 +44,10 @@ func markSums(words []uint64, sums []float32, minSum float32) {
 
 func selectByBitmap(positions []uint32, bitmap []byte, offset, shift uint32) []uint32 {
 	var end, count int
-	if hasAVX2AndBMI2 && len(positions) >= 8 {
+	if hasAVX512VBMI2 && len(positions) >= 16 {
+		end = len(positions) &^ 15
+		count = selectByBitmapAVX512(positions[:end], bitmap, offset, shift)
+	} else if hasAVX2AndBMI2 && len(positions) >= 8 {
 		end = len(positions) &^ 7
 		count = selectByBitmapAVX2(positions[:end], &bitmap[0], offset, shift, &bitsByRank)
 	}

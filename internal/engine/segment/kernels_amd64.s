@@ -298,3 +298,64 @@ check:
 	MOVQ DX, count+48(FP)
 	VZEROUPPER
 	RET
+
+// func selectByBitmapAVX512(positions []uint32, bitmap []byte, offset, shift uint32) (count int)
+//
+// Close positions find their bits in two registers, which takes a fraction of the time of a gather.
+TEXT ·selectByBitmapAVX512(SB), NOSPLIT, $0-64
+	MOVQ         positions_base+0(FP), SI
+	MOVQ         positions_len+8(FP), CX
+	MOVQ         SI, DI
+	MOVQ         bitmap_base+24(FP), R8
+	MOVQ         bitmap_len+32(FP), R9
+	SHRQ         $2, R9
+	SUBQ         $32, R9                  // the last element from which two registers can be loaded
+	MOVL         offset+48(FP), R10
+	VPBROADCASTD R10, Z0
+	MOVL         shift+52(FP), R11
+	VPBROADCASTD R11, Z1
+	ADDL         $5, R11
+	MOVL         $32, AX
+	VPBROADCASTD AX, Z2
+	MOVL         $1, AX
+	VPBROADCASTD AX, Z8
+	XORL         DX, DX
+
+loop:
+	VMOVDQU32    (SI), Z3
+	VPSUBD       Z0, Z3, Z4
+	VPSRLVD      Z1, Z4, Z4
+	VPSRLD       $5, Z4, Z5
+	MOVL         (SI), AX
+	SUBL         R10, AX
+	SHRXQ        R11, AX, AX
+	CMPQ         AX, R9
+	JG           gather
+	VPBROADCASTD AX, Z6
+	VPSUBD       Z6, Z5, Z6
+	VPCMPUD      $5, Z2, Z6, K1           // not below 32
+	KORTESTW     K1, K1
+	JNZ          gather
+	VMOVDQU32    (R8)(AX*4), Z7
+	VPERMT2D     64(R8)(AX*4), Z6, Z7
+
+select:
+	VPRORVD       Z4, Z7, Z7
+	VPTESTMD      Z8, Z7, K1
+	VPCOMPRESSD.Z Z3, K1, Z3
+	VMOVDQU32     Z3, (DI)(DX*4)
+	KMOVW         K1, AX
+	POPCNTL       AX, AX
+	ADDQ          AX, DX
+	ADDQ          $64, SI
+	SUBQ          $16, CX
+	JG            loop
+	MOVQ          DX, count+56(FP)
+	VZEROUPPER
+	RET
+
+gather:
+	KXNORW     K1, K1, K1
+	VPXORD     Z7, Z7, Z7
+	VPGATHERDD (R8)(Z5*4), K1, Z7
+	JMP        select
