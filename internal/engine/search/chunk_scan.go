@@ -16,11 +16,11 @@ import (
 // Costs are in nanoseconds, roughly.
 const (
 	// A position is decoded, compared with the selected chunks if there is a selection, and then summed.
-	decodeCost, selectCost, sumCost = 0.5, 0.5, 3.5
+	decodeCost, selectCost, sumCost = 0.3, 0.3, 3.5
 	// Selecting a marked chunk costs selectChunkCost, and keeps the positions of selectedPerMarked chunks.
-	selectChunkCost, selectedPerMarked = 7, 1.7
+	selectChunkCost, selectedPerMarked = 3, 1.7
 	// countCost is that of counting a term in a marked chunk, and the later terms that a tighter bound would have spared it.
-	countCost = 100
+	countCost = 70
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 	minTypicalChunks, chunksPerMarked = 2048, 20
 	// Without a threshold, the chunks with the highest sums give one: seedsPerHit for each hit, and then seedGrowth times as many.
 	seedsPerHit, seedGrowth = 3, 4
-	documentsPerChampion    = 16
+	documentsPerChampion    = 10
 	// A sum keeps a little of each bound that is replaced, which covers its rounding errors.
 	removedShare = 1 - 1e-4
 )

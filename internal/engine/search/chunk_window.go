@@ -11,7 +11,7 @@ const (
 	// A window has maxWindowChunks in its runs, so that their sums and rows stay in the CPU's second cache.
 	maxWindowChunks = 1 << 15
 	// Finding a run in a list costs as much as summing positionsPerRun positions.
-	positionsPerRun = 48
+	positionsPerRun = 24
 	// These bound the memory of a window, but for 64 very long documents.
 	maxSpannedChunks, maxRunChunks, maxRunPositions = 1 << 18, 1 << 13, 1 << 21
 	maxJoinedPositions                              = 1 << 12
