@@ -35,7 +35,7 @@ const (
 	removedShare = 1 - 1e-4
 )
 
-// chunkScanner searches the planner's current segment for a query of many terms.
+// chunkScanner searches the planner's current segment for a query of many terms, or with a rare one that is not probed.
 type chunkScanner struct {
 	*planner
 	ranker *ranker
@@ -63,6 +63,13 @@ func (s *chunkScanner) searchChunks() error {
 	s.plausible.ResetFull(len(s.source.ordinals))
 	if s.removeImplausible(s.plausible); s.plausible.IsEmpty() {
 		return nil
+	}
+	for _, list := range s.lists {
+		// An earlier step has considered these.
+		for i := 0; list.readChampions && i < list.Champions.GetCount(); i++ {
+			document, _ := list.Champions.Get(i)
+			s.plausible.RemoveBit(document)
+		}
 	}
 	s.sortLists()
 	table := s.loadChunkTable()
@@ -171,9 +178,11 @@ func (s *chunkScanner) proposeDocuments(documents []pendingDocument) error {
 	return s.ranker.evaluatePending()
 }
 
+func (l *termList) hasUnreadTitles() bool { return l.Counts.Titles > 0 && !l.readChampions }
+
 // hasManyTitles reports whether a term has so many champions that rounding its weights in titles to levels pays.
 func (s *chunkScanner) hasManyTitles(list *termList) bool {
-	return list.Levels != nil && list.Champions.GetCount()*documentsPerChampion > len(s.source.ordinals)
+	return list.Levels != nil && list.hasUnreadTitles() && list.Champions.GetCount()*documentsPerChampion > len(s.source.ordinals)
 }
 
 // sumTitles adds the weights of all lists in titles to the window's documents. It rules out those that lack a dense term
@@ -181,7 +190,7 @@ func (s *chunkScanner) hasManyTitles(list *termList) bool {
 func (s *chunkScanner) sumTitles() {
 	w := &s.window
 	for _, list := range s.lists {
-		if list.Counts.Titles > 0 && !s.hasManyTitles(list) {
+		if list.hasUnreadTitles() && !s.hasManyTitles(list) {
 			w.prefetchTitles(&list.Champions)
 		}
 	}
@@ -196,7 +205,7 @@ func (s *chunkScanner) sumTitles() {
 			for level := byte(segment.BodyChampionLevel + 1); level < segment.LevelCount; level++ {
 				bounds[level] = float32(float64(list.GetLevelImpacts(level).Title) * step)
 			}
-		} else if list.Counts.Titles > 0 {
+		} else if list.hasUnreadTitles() {
 			w.addTitles(&list.Champions, float32(step))
 		}
 		if list.isRequired {
@@ -222,10 +231,14 @@ func (s *chunkScanner) sumLists(lists []*termList) error {
 		for r.positions = r.positions[:0]; len(requests) > 0 && requests[0].index == index && len(r.positions) < maxJoinedPositions; requests = requests[1:] {
 			r.positions = requests[0].list.AppendRange(r.positions, requests[0].start, requests[0].end)
 		}
-		w.sums.AddPositions(r.positions, new(s.getWeight(lists[index])))
-		if err := s.lookup.AddWork(positionsPerSeek + 2*len(r.positions)); err != nil {
-			return err
+		weight := s.getWeight(lists[index])
+		for part := range slices.Chunk(r.positions, 2*maxJoinedPositions) {
+			w.sums.AddPositions(part, &weight)
+			if err := s.lookup.AddWork(2 * len(part)); err != nil {
+				return err
+			}
 		}
+		s.lookup.Work += positionsPerSeek
 	}
 	return nil
 }

@@ -45,7 +45,7 @@ func TestRepetitiveDocumentIsRanked(t *testing.T) {
 
 func TestDeepOverlapPassesCheckpointsWithinADocument(t *testing.T) {
 	scheme := mustParseScheme(t, `{"analyzer":{"tokenizer":"simple"},"chunker":{"type":"window","size":192,"overlap":186}}`)
-	view := buildIndex(scheme, reference.Document{ID: "d", Body: strings.Repeat("0,", 20*incrementBatchSize)}).GetView()
+	view := buildIndex(scheme, reference.Document{ID: "d", Body: strings.Repeat("0,", 1<<20)}).GetView()
 	_, err := searchWithCheckpoint(t, view, parser.ParseQuery(scheme, "0 OR null", false), 1, limitCheckpoints(15))
 	require.ErrorIs(t, err, errTooManyCheckpoints)
 }

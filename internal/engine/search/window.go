@@ -42,12 +42,12 @@ type windowScanner struct {
 	ranker *ranker
 
 	window window
-	summer chunkSummer
-	chunks chunkScanner // for many terms
+	chunks chunkScanner
 }
 
 // searchWindows considers every document of s.source, by MaxScore: the lists that cannot make a document
 // competitive by themselves are probed, and only for the documents that the sum of the others proposes.
+// It sums by chunk if there are many lists, or one without levels must be summed.
 func (s *windowScanner) searchWindows() error {
 	if len(s.lists) > maxSteppedTermCount {
 		return s.chunks.searchChunks()
@@ -59,6 +59,9 @@ func (s *windowScanner) searchWindows() error {
 		list.scanPriority, scanCost = list.bound/cost, scanCost+cost
 	}
 	slices.SortFunc(w.order, func(left, right *termList) int { return cmp.Compare(left.scanPriority, right.scanPriority) })
+	if slices.ContainsFunc(w.order[s.countProbedLists():], func(list *termList) bool { return list.Levels == nil }) {
+		return s.chunks.searchChunks()
+	}
 	for _, readable := range s.listReadableRanges(int(scanCost), windowCost*len(w.order)) {
 		for window := (documentRange{end: readable.first}); window.end < readable.end && sumBounds(w.order) >= s.getMinTermScore(); {
 			window = s.cutWindow(window.end, readable.end)
@@ -88,7 +91,7 @@ func (s *windowScanner) countProbedLists() (count int) {
 	return count
 }
 
-// searchWindow considers the documents of window, by the sums of the summed lists and the probes of the others.
+// searchWindow considers the documents of window, by the levels of the summed lists and the probes of the others.
 func (s *windowScanner) searchWindow(window documentRange, probed, summed []*termList) error {
 	w, first, end := &s.window, window.first, window.end
 	candidates := documentSet(w.candidates[:(end-first+63)/64])
@@ -99,21 +102,11 @@ func (s *windowScanner) searchWindow(window documentRange, probed, summed []*ter
 			levels.AddBounds(sums, first, &excludedLevelBounds)
 		}
 	}
-	s.summer.lists = s.summer.lists[:0]
 	for _, list := range summed {
-		if list.Levels != nil {
-			list.Levels.AddBounds(sums, first, new(list.getProbeBounds()))
-		} else {
-			s.summer.lists = append(s.summer.lists, list)
-		}
+		list.Levels.AddBounds(sums, first, new(list.getProbeBounds()))
 	}
 	probedBound := sumBounds(probed)
 	minSum := float32(max((s.getMinTermScore()-probedBound)*(1-boundTolerance), minBound/2))
-	if len(s.summer.lists) > 0 {
-		if err := s.sumChunks(first, end, minSum); err != nil {
-			return err
-		}
-	}
 	segment.MarkSums(candidates, w.sums[:], minSum)
 	if s.mask != nil {
 		candidates.RetainAll(s.mask[first/64:][:len(candidates)])

@@ -38,6 +38,25 @@ type positionBatch struct {
 	increments [sumBatchSize]uint32
 }
 
+// incrementFunction gives what each occurrence of a term adds to its saturation in a chunk.
+type incrementFunction struct {
+	isBM25          bool
+	constant, slope float32
+}
+
+func newIncrementFunction(s *Saturation) incrementFunction {
+	return incrementFunction{s.IsBM25, float32(max(s.Constant, minDivisor)), float32(s.Slope)}
+}
+
+// computeIncrement returns the saturation of frequency less that of frequency-1.
+func (f *incrementFunction) computeIncrement(frequency, length float32) float32 {
+	if f.isBM25 {
+		divisor := f.constant + f.slope*length
+		return divisor / ((frequency + divisor) * (frequency - 1 + divisor))
+	}
+	return 1 / (float32(math.Sqrt(float64(frequency*length))) + float32(math.Sqrt(float64((frequency-1)*length))))
+}
+
 // ChunkWeight is the weight of a term in a chunk, in the unit of a ChunkSums.
 type ChunkWeight struct {
 	function incrementFunction

@@ -149,10 +149,13 @@ func TestPositionCountsEqualDecodedRanges(t *testing.T) {
 
 func TestSelectionByBitmapEqualsAFilter(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for count := range 100 {
-		bitmap, positions, offset, shift := make([]byte, 64), make([]uint32, count), random.Uint32N(9), random.Uint32N(12)
+	for count := range 300 {
+		bitmap, positions, offset, shift := make([]byte, 8+8*random.IntN(64)), make([]uint32, count), random.Uint32N(9), random.Uint32N(12)
 		for i := range positions {
-			bitmap[random.IntN(len(bitmap))], positions[i] = byte(random.Uint32()), offset+random.Uint32N(512<<shift)
+			bitmap[random.IntN(len(bitmap))], positions[i] = byte(random.Uint32()), offset+random.Uint32N(uint32(8*len(bitmap))<<shift)
+		}
+		if count%3 > 0 {
+			slices.Sort(positions)
 		}
 		expected := slices.DeleteFunc(slices.Clone(positions), func(position uint32) bool {
 			bit := (position - offset) >> shift

@@ -123,13 +123,6 @@ func (l *PositionList) Prefetch() {
 // Prefetch starts loading the start of c.
 func (c *Champions) Prefetch() { Prefetch(c.data) }
 
-// PrefetchDocuments starts loading what FindDocuments reads for the documents from first to end.
-func (s *Segment) PrefetchDocuments(first, end uint32) {
-	t := &s.documents
-	prefetchBytes(t.granules[4*(s.GetStart(first)>>t.granuleShift) : 4*(s.GetStart(end)>>t.granuleShift)])
-	prefetchBytes(t.starts[startSize*first : startSize*end])
-}
-
 // PrefetchTextTimestamp starts loading what GetTextTimestamp reads.
 func (s *Segment) PrefetchTextTimestamp(document uint32) {
 	prefetchBytes(s.documents.identities[identitySize*int(document)+wordSize:][:1])

@@ -40,5 +40,6 @@ func TestPositionKernelsWithoutAVX512(t *testing.T) {
 	defer func(previous bool) { hasAVX512VBMI2 = previous }(hasAVX512VBMI2)
 	hasAVX512VBMI2 = false
 	t.Run("intersector", TestIntersectorSelectsThePresentPositions)
+	t.Run("selection", TestSelectionByBitmapEqualsAFilter)
 	t.Run("list", TestPositionListEqualsSlice)
 }
