@@ -30,6 +30,7 @@ const (
 	// Of a simulated node's cores, searchCoreCount are left for the searches in its slots.
 	simulatedCoreCount, searchCoreCount, simulatedSlotCount = 8, 4, 10
 	simulatedLinkDelay                                      = 500 * time.Microsecond
+	longQueryFactor                                         = 25
 	simulatedMaxSlotWait                                    = 500 * time.Millisecond
 )
 
@@ -127,9 +128,11 @@ type simulatedCluster struct {
 	encodedMap  *pb.ClusterMap
 	clusterMap  atomic.Pointer[clustermap.Map]
 	routers     []*Dispatcher
-	classes     [simulatedRouterCount][2]balance.Class
+	classes     [simulatedRouterCount][4]balance.Class
 	orgs        []simulatedOrg
 	running     sync.WaitGroup
+	// longQueryShare of the queries take longQueryFactor times as long, and lateMessageShare of the messages meet a stall of one core.
+	longQueryShare, lateMessageShare float64
 
 	mutex        sync.Mutex
 	endedQueries []simulatedQuery
@@ -200,9 +203,20 @@ type simulatedQuery struct {
 	err      error
 }
 
-func (c *simulatedCluster) runQuery(routerIndex, orgIndex int, costFactor float64) simulatedQuery {
+// drawLinkDelay returns the time of one message. At a lateMessageShare of 0.03, a round trip has a p99 of about 155 ms.
+func (c *simulatedCluster) drawLinkDelay() time.Duration {
+	if c.lateMessageShare > 0 && rand.Float64() < c.lateMessageShare {
+		return time.Duration((20 + 70*rand.ExpFloat64()) * float64(time.Millisecond))
+	}
+	return simulatedLinkDelay
+}
+
+func (c *simulatedCluster) runQuery(routerIndex, orgIndex int, costFactor float64, isLong bool) simulatedQuery {
 	org, name, routerStalls := c.orgs[orgIndex], strconv.Itoa(orgIndex), c.nodes[routerIndex%len(c.nodes)].stalls
 	read := Read[bool]{Class: &c.classes[routerIndex][min(len(org.partitionIDs)-1, 1)]}
+	if isLong {
+		read.Class, costFactor = &c.classes[routerIndex][2+min(len(org.partitionIDs)-1, 1)], longQueryFactor*math.Sqrt(costFactor)
+	}
 	for _, id := range org.partitionIDs {
 		read.Targets = append(read.Targets, Target{PartitionID: id, AffinityKey: keyspace.HashName(name)})
 	}
@@ -211,14 +225,14 @@ func (c *simulatedCluster) runQuery(routerIndex, orgIndex int, costFactor float6
 	_, err := CallReplicas(c.t.Context(), c.routers[routerIndex], read, func(ctx context.Context, attempt Attempt) (Batch[bool], error) {
 		node, barrierTime := c.connections[attempt.Connection], time.Hour
 		node.callCount.Add(1)
-		time.Sleep(node.stalls.addStall(simulatedLinkDelay))
+		time.Sleep(node.stalls.addStall(c.drawLinkDelay()))
 		for _, voter := range c.clusterMap.Load().GetGroup(org.partitionIDs[attempt.Indexes[0]]).Replicas {
 			if uint64(voter.ID) != node.id {
 				barrierTime = min(barrierTime, node.stalls.addStall(c.nodes[voter.ID-1].stalls.addStall(simulatedLinkDelay)+simulatedLinkDelay))
 			}
 		}
 		report, err := node.runSearch(ctx, name, barrierTime, time.Duration(costFactor*float64(len(attempt.Indexes))*float64(org.cpuTime)))
-		time.Sleep(routerStalls.addStall(node.stalls.addStall(0) + simulatedLinkDelay))
+		time.Sleep(routerStalls.addStall(node.stalls.addStall(0) + c.drawLinkDelay()))
 		return Batch[bool]{Replies: make([]bool, len(attempt.Indexes)), Node: report}, err
 	})
 	return simulatedQuery{orgIndex, time.Since(startTime), read.Targets[0].NodeID, err}
@@ -241,8 +255,9 @@ func (c *simulatedCluster) runTraffic(duration time.Duration) (queries []simulat
 		time.Sleep(time.Duration(c.random.ExpFloat64() / totalRate * float64(time.Second)))
 		orgIndex, _ := slices.BinarySearch(cumulativeRates, c.random.Float64()*totalRate)
 		routerIndex, costFactor := c.random.IntN(simulatedRouterCount), math.Exp(c.random.NormFloat64()-0.5)
+		isLong := c.longQueryShare > 0 && c.random.Float64() < c.longQueryShare
 		c.running.Go(func() {
-			query := c.runQuery(routerIndex, orgIndex, costFactor)
+			query := c.runQuery(routerIndex, orgIndex, costFactor, isLong)
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.endedQueries = append(c.endedQueries, query)

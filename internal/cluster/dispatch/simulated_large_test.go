@@ -17,6 +17,7 @@ import (
 var (
 	largeQueryRate  = flag.Float64("large-query-rate", 0, "queries a second in TestSimulateLargeCluster, which is skipped at 0")
 	largeReaderLoad = flag.Float64("large-reader-load", math.Inf(1), "cores of a partition's searches on each replica, above which it gets readers")
+	largeLateShare  = flag.Float64("large-late-share", 0, "share of the messages that meet a stall of one core; 0.03 is like a build")
 	largeSeed       = flag.Uint64("large-seed", 1, "seed of TestSimulateLargeCluster")
 )
 
@@ -25,12 +26,12 @@ var (
 func (c *simulatedCluster) addZipfOrgs(queryRate, readerLoad float64) {
 	loads, sharedIDs := make([]float64, len(c.nodes)), map[int]keyspace.PartitionID{}
 	for rank := 1; rank <= 2000; rank++ {
-		org := simulatedOrg{queriesPerSecond: queryRate / 8.18 / float64(rank), cpuTime: 1200 * time.Microsecond}
+		org := simulatedOrg{queriesPerSecond: queryRate / 8.18 / float64(rank), cpuTime: 500 * time.Microsecond}
 		partitionCount := int(math.Ceil(8 / float64(rank)))
 		if partitionCount > 1 {
-			org.cpuTime = 2 * time.Millisecond
+			org.cpuTime = 700 * time.Microsecond
 		}
-		load := org.queriesPerSecond * org.cpuTime.Seconds()
+		load := org.queriesPerSecond * org.cpuTime.Seconds() * (1 + c.longQueryShare*longQueryFactor)
 		for range partitionCount {
 			// Small organizations are placed by their hash.
 			copysetIndex := c.random.IntN(len(c.nodes) / 3)
@@ -54,7 +55,7 @@ func (c *simulatedCluster) addZipfOrgs(queryRate, readerLoad float64) {
 		c.orgs = append(c.orgs, org)
 	}
 	for _, org := range c.orgs {
-		load := org.queriesPerSecond * org.cpuTime.Seconds()
+		load := org.queriesPerSecond * org.cpuTime.Seconds() * (1 + c.longQueryShare*longQueryFactor)
 		replicaCount := min(15, int(load/readerLoad))
 		for _, id := range org.partitionIDs {
 			for range replicaCount - 3 {
@@ -109,6 +110,7 @@ func TestSimulateLargeCluster(t *testing.T) {
 			stolenShares[index] = min(0.6, 0.02+0.15*random.ExpFloat64())
 		}
 		c := startSimulatedCluster(t, *largeSeed, stolenShares)
+		c.longQueryShare, c.lateMessageShare = 0.02, *largeLateShare
 		c.addZipfOrgs(*largeQueryRate, *largeReaderLoad)
 		c.runTraffic(6 * time.Second)
 		queries := c.runTraffic(5 * time.Second)
