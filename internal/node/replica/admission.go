@@ -35,8 +35,8 @@ const (
 	maxTextPacingDelay       = 2 * time.Second
 	maxPermissionPacingDelay = 250 * time.Millisecond
 	maxRecordPacingInterval  = 100 * time.Millisecond
-	// Up to ordinaryEditsPerCore in each interval of applyState take a few percent of a node, whatever its latency.
-	ordinaryEditsPerCore = 10
+	// Edits that cost up to ordinaryEditBytesPerCore in each interval of applyState take a few percent of a node, whatever its latency.
+	ordinaryEditBytesPerCore = 128 << 10
 	// maxQueuedBytes bounds the cost of the waiting records of each limiter.
 	maxQueuedBytes = 256 << 20
 )
@@ -50,8 +50,8 @@ type requestLimiter struct {
 	aclLookups *admission.Limiter
 	pressure   *pressure.Controller
 	coreCount  int64
-	// editCount counts the small edits that were admitted since the last applyState. Only that method uses editShare.
-	editCount atomic.Int64
+	// editBytes is the cost of the small edits that were admitted since the last applyState. Only that method uses editShare.
+	editBytes atomic.Int64
 	editShare int64
 }
 
@@ -90,7 +90,7 @@ func (l *requestLimiter) applyState(state pressure.State) {
 	}
 	// Only one organization's share shrinks, and half of the least one waits for the next batch of edits. Ordinary traffic fills
 	// that share too if the machines are slow. It is then too small for the rate, which a flood is not.
-	if isOrdinary := l.editCount.Swap(0) < ordinaryEditsPerCore*l.coreCount; !l.edits.HasWaiters() {
+	if isOrdinary := l.editBytes.Swap(0) < ordinaryEditBytesPerCore*l.coreCount; !l.edits.HasWaiters() {
 		l.editShare -= l.editShare / 8
 	} else if isOrdinary {
 		l.editShare *= 2
@@ -158,7 +158,7 @@ func (l *requestLimiter) admitRecord(ctx context.Context, operations []*pb.Opera
 	}
 	ticket, err := limiter.AcquireWithWork(ctx, operations[0].Org, cost, aclBytes)
 	if err == nil && limiter == l.edits {
-		l.editCount.Add(1)
+		l.editBytes.Add(cost)
 	} else if err == nil && limiter == l.bulk {
 		l.pressure.PaceBulkWork(ctx, cost, maxTextPacingDelay)
 	} else if err == nil && limiter == l.largePermissions {

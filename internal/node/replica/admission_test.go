@@ -68,7 +68,7 @@ func TestSlowLogRefusesAFloodOfEditsButNoOrdinaryRate(t *testing.T) {
 					stateTime = stateTime.Add(100 * time.Millisecond)
 				}
 				writers.Go(func() {
-					release, err := l.admitRecord(t.Context(), []*pb.Operation{{Org: "acme"}}, changelog.ClassEdit, operationCostBytes, 0)
+					release, err := l.admitRecord(t.Context(), []*pb.Operation{{Org: "acme"}}, changelog.ClassEdit, operationCostBytes+9<<10, 0)
 					if err != nil {
 						refusedCount.Add(1)
 						return
