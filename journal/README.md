@@ -222,6 +222,7 @@ are those of the commit and machine that an entry describes.
 | [Spreading at full size](full-size-spreading.md) | What holds on 100 machines with spreading, tables and one round, and what stands in the way? |
 | [Divided generators](divided-generators.md) | How do several machines send one organization's requests without a weaker check? |
 | [Stalls of virtual machines](virtual-machine-stalls.md) | Why do the test machines lose cores, and which threads wait longest? |
+| [A quarter of the size](quarter-size-runs.md) | What limits 24 machines at the full load, and how do they take faults? |
 | [Hot nodes on one machine](hot-profile.md) | Which setting reproduces them? |
 | [Slow machines on one machine](uneven-profile.md) | How are slow machines reproduced cheaply, and what do they break? |
 | [Search profiles](search-profiles.md) | Where does a slow search spend its time, and what does recording that cost? |

@@ -118,8 +118,8 @@ func (b *Breakdown) formatUsage() string {
 		} {
 			name += fmt.Sprintf("\t%.2f", value/count)
 		}
-		rows = append(rows, name+fmt.Sprintf("\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f",
-			rates[usageNetworkSent]/count, rates[usageDiskWrites]/count, rates[usageDiskReads]/count, rates[usageMessages], rates[usageFrames]))
+		rows = append(rows, name+fmt.Sprintf("\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f", rates[usageNetworkSent]/count, rates[usageDiskWrites]/count, rates[usageDiskReads]/count,
+			rates[usagePackets]/count, rates[usageSwitches]/count, rates[usageMessages], rates[usageFrames]))
 	}
 	for _, period := range b.Periods {
 		addRow(period.Name, period.Machines)
@@ -127,8 +127,8 @@ func (b *Breakdown) formatUsage() string {
 	for _, transfer := range b.Transfers {
 		addRow(transfer.Name+", until 90%", transfer.Machines)
 	}
-	return formatTable("Cores and MB/s of the mean machine, and what all nodes sent a second",
-		"Period\tNode\tof it kernel\tWorkers\tRouter\tOther (sending)\tIdle for disk\tIdle\tStolen\tNode's run queue\tSent\tWritten\tRead\tMessages\tFrames", rows)
+	return formatTable("Cores, MB/s and events a second of the mean machine, and what all nodes sent a second",
+		"Period\tNode\tof it kernel\tWorkers\tRouter\tOther (sending)\tIdle for disk\tIdle\tStolen\tNode's run queue\tSent\tWritten\tRead\tPackets\tContext switches\tAll nodes: messages\tframes", rows)
 }
 
 // formatBalance compares the nodes' time in searches, and describes the generators.

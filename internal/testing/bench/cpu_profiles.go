@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// A period is profiled firstProfileDelay after its start, and then every profileInterval.
-	firstProfileDelay = 5 * time.Second
-	profileInterval   = time.Minute
+	// A period is profiled firstProfileDelay after its start, and then at each profileOffsetFactor times the previous offset.
+	firstProfileDelay   = 5 * time.Second
+	profileOffsetFactor = 4
 )
 
 // profileRecorder takes CPU profiles of all nodes and routers at once. It merges them only at the end, when the cores are free.
@@ -35,17 +35,16 @@ type profileRecorder struct {
 
 // profilePeriod takes profiles until periodCtx ends. ctx ends one that is running.
 func (p *profileRecorder) profilePeriod(ctx, periodCtx context.Context, name string) {
-	for offset, delay := time.Duration(0), firstProfileDelay; ctxtime.Sleep(periodCtx, delay) == nil; delay = profileInterval - cpuProfileDuration {
+	for start, offset := time.Now(), firstProfileDelay; ctxtime.Sleep(periodCtx, offset-time.Since(start)) == nil; offset *= profileOffsetFactor {
 		var requests sync.WaitGroup
 		for _, process := range []string{"node", "router"} {
 			for _, machine := range p.machines {
 				requests.Go(func() {
-					p.fetchProfile(ctx, fmt.Sprintf("%s-at-%.0fs-%ss", name, (offset+firstProfileDelay).Seconds(), process), machine, process)
+					p.fetchProfile(ctx, fmt.Sprintf("%s-at-%.0fs-%ss", name, offset.Seconds(), process), machine, process)
 				})
 			}
 		}
 		requests.Wait()
-		offset += profileInterval
 	}
 }
 

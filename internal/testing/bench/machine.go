@@ -30,6 +30,9 @@ const (
 	usageDiskReads   = "disk_read_mb_per_second"
 	usageDiskWrites  = "disk_write_mb_per_second"
 	usageNetworkSent = "sent_mb_per_second"
+	usagePackets     = "sent_packets_per_second"
+	// usageSwitches counts the whole machine, also where several nodes share it.
+	usageSwitches = "context_switches_per_second"
 	// These come from a node's metrics.
 	usageSearchTime = "search_seconds_per_second"
 	usageSearches   = "searches_per_second"
@@ -135,7 +138,9 @@ func (m localMachine) readSystemCounters(sample *machineSample) error {
 	for _, device := range devices {
 		// A sum would count the packets of a tunnel twice.
 		sample.Counters[usageNetworkSent] = max(sample.Counters[usageNetworkSent], float64(device.TxBytes)/bytesPerMegabyte)
+		sample.Counters[usagePackets] = max(sample.Counters[usagePackets], float64(device.TxPackets))
 	}
+	sample.Counters[usageSwitches] = float64(statistics.ContextSwitches)
 	return errors.Join(statisticsErr, memoryErr, devicesErr)
 }
 

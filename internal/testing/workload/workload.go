@@ -118,6 +118,7 @@ func openShard(ctx context.Context, config Config, shard Shard) (*Workload, erro
 	// One pool for all routers bounds the open files, which the pool of each router would not.
 	connections := client.WithHTTPClient(&http.Client{Transport: &http.Transport{
 		MaxIdleConns: maxIdleConnectionCount, MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: time.Minute, DisableCompression: true,
+		WriteBufferSize: 16 << 10, // As in the client's default transport.
 	}})
 	for _, url := range config.RouterURLs {
 		// The history must see each attempt, so retries are the workload's.
