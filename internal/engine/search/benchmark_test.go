@@ -259,3 +259,13 @@ func BenchmarkSnippet(b *testing.B) {
 		b.Run(kind.name, func(b *testing.B) { measureCPURate(b, "snippets", 1, func(i int) { builds[i%len(builds)]() }) })
 	}
 }
+
+// BenchmarkChunkTable measures what the first long query of a segment pays.
+func BenchmarkChunkTable(b *testing.B) {
+	c := loadCorpus(corpus.NewSynthetic(corpus.Config{Seed: 1, DocumentCount: 4000, OrgCount: 1}))
+	source := c.buildIndexes(segment.NewBuilder(mustParseScheme(b, *schemeJSON)), 2*c.textBytes)[0].GetView().sources[0]
+	b.SetBytes(int64(c.textBytes))
+	for b.Loop() {
+		source.NewChunkTable()
+	}
+}

@@ -9,7 +9,7 @@ import (
 )
 
 // The sum of each term's best chunk bounds a long document poorly, so a search of many terms bounds each chunk. It sums the
-// rare terms there from their positions, and bounds the dense ones by their levels in the chunk's document. A chunk is *marked*
+// rare terms there from their positions, and bounds the dense ones by their levels in the chunk's document. A chunk is marked
 // while that reaches the threshold. Dense terms are summed too, the cheapest for their weight first, until counting
 // the others in each marked chunk costs less.
 
@@ -30,7 +30,10 @@ const (
 	minTypicalChunks, chunksPerMarked = 2048, 20
 	// Without a threshold, the chunks with the highest sums give one: seedsPerHit for each hit, and then seedGrowth times as many.
 	seedsPerHit, seedGrowth = 3, 4
-	documentsPerChampion    = 10
+	// Titles are summed by level if more than one in documentsPerChampion is a champion.
+	documentsPerChampion = 10
+	// A filter is applied to all documents once it has rejected over minRejectedPerAccepted seeds for each that it has accepted.
+	minRejectedPerAccepted = 3
 	// A sum keeps a little of each bound that is replaced, which covers its rounding errors.
 	removedShare = 1 - 1e-4
 )
@@ -74,7 +77,7 @@ func (s *chunkScanner) searchChunks() error {
 	s.sortLists()
 	table := s.loadChunkTable()
 	defer s.window.release()
-	s.runs = listRuns(s.runs[:0], s.source.segment, table, s.plausible, documentRange{0, uint32(len(s.source.ordinals))})
+	s.runs = listRuns(s.runs[:0], s.source.segment, table, s.plausible)
 	for runs := s.runs; len(runs) > 0 && sumBounds(s.lists) >= s.getMinTermScore(); runs = runs[len(s.window.runs):] {
 		s.window.reset(s.source.segment, table, runs, s.plausible)
 		if err := s.searchWindow(); err != nil {
@@ -118,6 +121,7 @@ func (s *chunkScanner) getChunkBounds(list *termList, factor float64) (bounds [s
 	return bounds
 }
 
+// searchWindow considers the documents of s.window.
 func (s *chunkScanner) searchWindow() error {
 	w := &s.window
 	s.summedCount = 0
@@ -297,7 +301,7 @@ func (s *chunkScanner) findThreshold() error {
 // applySelectiveFilter lists the candidates of a filter that rejects most documents, which costs little beside a search of many terms.
 func (s *chunkScanner) applySelectiveFilter() error {
 	f := &s.filter
-	if f.options.Candidates != nil || f.rejectedCount <= f.acceptedCount+minBandSize/2 {
+	if f.options.Candidates != nil || f.rejectedCount <= minRejectedPerAccepted*(f.acceptedCount+1) {
 		return nil
 	}
 	if err := f.listCandidates(); err != nil || f.options.Candidates == nil {

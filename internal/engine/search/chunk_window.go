@@ -32,13 +32,14 @@ type chunkWindow struct {
 	marked       documentSet // of chunks, from sums.GetBase
 }
 
-// listRuns appends increasing ranges that cover the documents of a set within span. They start at multiples of 64.
-func listRuns(runs []documentRange, source *segment.Segment, table *segment.ChunkTable, documents documentSet, span documentRange) []documentRange {
-	for first := span.first; first < span.end; first += 64 {
+// listRuns appends increasing ranges that cover the documents of a set. They start at multiples of 64.
+func listRuns(runs []documentRange, source *segment.Segment, table *segment.ChunkTable, documents documentSet) []documentRange {
+	documentCount := uint32(source.GetDocumentCount())
+	for first := uint32(0); first < documentCount; first += 64 {
 		if documents[first/64] == 0 {
 			continue
 		}
-		end := min(first+64, span.end)
+		end := min(first+64, documentCount)
 		if last := len(runs) - 1; last >= 0 && runs[last].end == first && table.GetFirstChunk(end)-table.GetFirstChunk(runs[last].first) <= maxRunChunks &&
 			source.GetStart(end)-source.GetStart(runs[last].first) <= maxRunPositions {
 			runs[last].end = end

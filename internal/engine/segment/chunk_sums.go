@@ -166,7 +166,7 @@ func addIncrements(sums []uint32, base uint32, chunks, increments []uint32) {
 }
 
 // DocumentPadding is the number of elements that MarkChunks may read before and after those of its documents.
-const DocumentPadding = 64 + rowGroupSize
+const DocumentPadding = 64 + 2*rowGroupSize
 
 // MarkChunks sets the bit of each chunk of the documents from first to end whose sum, plus that of its document, is at least minSum,
 // and clears the others. It writes whole words. documentSums has that of document first at the index DocumentPadding.

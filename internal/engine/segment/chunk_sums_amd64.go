@@ -1,5 +1,7 @@
 package segment
 
+import "golang.org/x/sys/cpu"
+
 //go:noescape
 func locatePositionsAVX2(batch *positionBatch, count int, cells *uint32, rows *chunkRow, cellShift uint32)
 
@@ -10,6 +12,9 @@ func weighPositionsAVX2(batch *positionBatch, count int, weight *ChunkWeight, ha
 
 //go:noescape
 func markChunksAVX2(words []uint64, sums *uint32, ranks *documentRank, documentSums *float32, minSum float32, indexes *[256][8]byte)
+
+//go:noescape
+func markChunksAVX512(words []uint64, sums *uint32, ranks *documentRank, documentSums *float32, minSum float32, offsets *[64]byte)
 
 // locatePositions requires at least one position.
 func (b *positionBatch) locatePositions(t *ChunkTable, count int) {
@@ -33,7 +38,9 @@ func (b *positionBatch) weighPositions(t *ChunkTable, weight *ChunkWeight, count
 
 // markChunks requires at least one word.
 func markChunks(words []uint64, sums []uint32, ranks []documentRank, documentSums []float32, minSum float32) {
-	if hasAVX2AndBMI2 {
+	if hasAVX512VBMI2 && cpu.X86.HasAVX512VPOPCNTDQ {
+		markChunksAVX512(words, &sums[0], &ranks[0], &documentSums[0], minSum, &bitOffsets)
+	} else if hasAVX2AndBMI2 {
 		markChunksAVX2(words, &sums[0], &ranks[0], &documentSums[0], minSum, &bitCountsBelow)
 	} else {
 		markChunksPortable(words, sums, ranks, documentSums, minSum)

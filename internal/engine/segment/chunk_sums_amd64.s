@@ -234,3 +234,47 @@ loop:
 	JB   loop
 	VZEROUPPER
 	RET
+
+// MARK_WIDE_GROUP is MARK_GROUP for 16 chunks.
+#define MARK_WIDE_GROUP(group) \
+	MOVWLZX      (documentRank_ends+2*group)(R8), AX; \
+	VPBROADCASTW (documentRank_ends+2*group)(R8), Z2; \
+	VPANDD       Z4, Z2, Z2;                          \
+	VPOPCNTD     Z2, Z2;                              \
+	VPERMPS      (DX), Z2, Z2;                        \
+	POPCNTL      AX, AX;                              \
+	LEAQ         (DX)(AX*4), DX;                      \
+	VMOVDQU32    (64*group)(SI), Z3;                  \
+	VPADDW.Z     (64*group+6)(SI), Z3, K2, Z3;        \
+	VCVTDQ2PS    Z3, Z3;                              \
+	VADDPS       Z2, Z3, Z3;                          \
+	VCMPPS       $2, Z3, Z0, K1;                      \
+	KMOVW        K1, (2*group)(DI)
+
+// func markChunksAVX512(words []uint64, sums *uint32, ranks *documentRank, documentSums *float32, minSum float32, offsets *[64]byte)
+TEXT ·markChunksAVX512(SB), NOSPLIT, $0-64
+	MOVQ         words_base+0(FP), DI
+	MOVQ         words_len+8(FP), CX
+	LEAQ         (DI)(CX*8), CX
+	MOVQ         sums+24(FP), SI
+	MOVQ         ranks+32(FP), R8
+	MOVQ         documentSums+40(FP), DX
+	VBROADCASTSS minSum+48(FP), Z0
+	MOVQ         offsets+56(FP), R9
+	VPMOVZXBD    (R9), Z4
+	VPTERNLOGD   $0xff, Z1, Z1, Z1
+	VPSLLVD      Z4, Z1, Z4
+	VPXORD       Z1, Z4, Z4              // the bits below each lane's index
+	MOVL         $0x55555555, AX
+	KMOVD        AX, K2
+
+loop:
+	MARK_WIDE_GROUP(0)
+	MARK_WIDE_GROUP(1)
+	ADDQ $128, SI
+	ADDQ $documentRank__size, R8
+	ADDQ $4, DI
+	CMPQ DI, CX
+	JB   loop
+	VZEROUPPER
+	RET

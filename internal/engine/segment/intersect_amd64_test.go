@@ -41,5 +41,7 @@ func TestPositionKernelsWithoutAVX512(t *testing.T) {
 	hasAVX512VBMI2 = false
 	t.Run("intersector", TestIntersectorSelectsThePresentPositions)
 	t.Run("selection", TestSelectionByBitmapEqualsAFilter)
+	t.Run("chunks", TestChunkKernelsEqualPortableVersions)
+	t.Run("levels", TestKernelsEqualPortableVersions)
 	t.Run("list", TestPositionListEqualsSlice)
 }

@@ -8,6 +8,11 @@ const maxVectorWidth = 25
 //go:noescape
 func addLevelBoundsAVX2(sums []float32, levels []byte, bounds *[LevelCount]float32)
 
+// addLevelBoundsAVX512 ignores what is left after groups of 16 documents.
+//
+//go:noescape
+func addLevelBoundsAVX512(sums []float32, levels []byte, bounds *[LevelCount]float32)
+
 //go:noescape
 func markSumsAVX2(words []uint64, sums []float32, minSum float32)
 
@@ -27,7 +32,11 @@ func selectByBitmapAVX2(positions []uint32, bitmap *byte, offset, shift uint32, 
 func selectByBitmapAVX512(positions []uint32, bitmap []byte, offset, shift uint32) (count int)
 
 func addLevelBounds(sums []float32, levels []byte, bounds *[LevelCount]float32) {
-	if cpu.X86.HasAVX2 {
+	if hasAVX512VBMI2 {
+		addLevelBoundsAVX512(sums, levels, bounds)
+		end := len(levels) &^ 7
+		addLevelBoundsPortable(sums[2*end:], levels[end:], bounds)
+	} else if cpu.X86.HasAVX2 {
 		addLevelBoundsAVX2(sums, levels, bounds)
 	} else {
 		addLevelBoundsPortable(sums, levels, bounds)

@@ -32,6 +32,35 @@ check:
 	VZEROUPPER
 	RET
 
+// func addLevelBoundsAVX512(sums []float32, levels []byte, bounds *[16]float32)
+TEXT ·addLevelBoundsAVX512(SB), NOSPLIT, $0-56
+	MOVQ      sums_base+0(FP), DI
+	MOVQ      levels_base+24(FP), SI
+	MOVQ      levels_len+32(FP), CX
+	MOVQ      bounds+48(FP), AX
+	VMOVUPS   (AX), Z0
+	MOVQ      $0x1c1814100c080400, AX
+	VMOVQ     AX, X1
+	MOVQ      $0x3c3834302c282420, AX
+	VPINSRQ   $1, AX, X1, X1
+	VPMOVZXBD X1, Z1                  // the offset of each lane's level
+	JMP       check
+
+loop:
+	PREFETCHT1          512(SI)
+	VPMULTISHIFTQB.BCST (SI), Z1, Z2
+	VPERMPS             Z0, Z2, Z2    // uses the low four bits of each lane
+	VADDPS              (DI), Z2, Z2
+	VMOVUPS             Z2, (DI)
+	ADDQ                $8, SI
+	ADDQ                $64, DI
+
+check:
+	SUBQ $8, CX
+	JGE  loop
+	VZEROUPPER
+	RET
+
 // func markSumsAVX2(words []uint64, sums []float32, minSum float32)
 TEXT ·markSumsAVX2(SB), NOSPLIT, $0-52
 	MOVQ         words_base+0(FP), DI
