@@ -117,7 +117,7 @@ func findWrappedLine(text []byte, offset int) (start, end int, _ []byte) {
 // skipASCII returns an offset from offset on, up to which text is ASCII.
 func skipASCII(text []byte, offset int) int {
 	const stepBytes, highBits = 32, 0x8080808080808080
-	rest, load := text[offset:], binary.LittleEndian.Uint64
+	rest, load := text[offset:], func(word []byte) uint64 { return binary.LittleEndian.Uint64(word) } // A method value is not inlined.
 	for len(rest) >= stepBytes && (load(rest)|load(rest[8:])|load(rest[16:])|load(rest[24:]))&highBits == 0 {
 		rest = rest[stepBytes:]
 	}

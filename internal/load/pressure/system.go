@@ -16,7 +16,8 @@ const (
 	pagingHoldDuration = 30 * time.Second
 
 	// An interval without throttling raises the worker limit by workerGrowthStep.
-	workerGrowthStep = 1.0 / 30
+	workerGrowthStep   = 1.0 / 30
+	workersPerFreeCore = 3
 	// The times of the cores take 0.2 ms to read, so they are sampled in one of coreSamplePeriod intervals, with the weight freeCoreGain.
 	coreSamplePeriod, freeCoreGain = 5, 0.25
 )
@@ -56,7 +57,7 @@ func (c *Controller) averageFreeCores(previous float64, system systemCounters) f
 // only take more memory, and make each unit of a build take longer.
 func (c *Controller) GetIdleWorkerLimit() int {
 	state := c.state.Load()
-	return min(state.WorkerLimit, int(math.Ceil(2*max(state.FreeCoreCount, 0)))+1)
+	return min(state.WorkerLimit, int(math.Ceil(workersPerFreeCore*max(state.FreeCoreCount, 0)))+1)
 }
 
 // adjustWorkerLimit matters only under a CPU quota, against which SCHED_IDLE does nothing: workers that run at once

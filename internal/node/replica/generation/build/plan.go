@@ -23,7 +23,7 @@ const (
 	// a partition with work for minLargestPieceCount of them repays the page faults of the larger workers.
 	largePieceBytes      = 32 << 20
 	maxPieceBytes        = 128 << 20
-	minLargestPieceCount = 16
+	minLargestPieceCount = 64
 	// documentOverheadBytes is the cost of a document beyond its text.
 	documentOverheadBytes = 64
 	// passCost is the scheduling cost of a pass of any size, so that all partitions of a node end together.
@@ -188,11 +188,13 @@ func (u *unit) addPart(part unitPart, cost int64) {
 }
 
 // computeUnitCosts returns the scheduling cost of each of units, which are in decreasing order of size. A unit is due when
-// the previous ones' share of the pass has elapsed. A pass of large units is shorter, so that a node ends with small ones.
+// the previous ones' share of the pass has elapsed. Large units are due earlier than that, so that a node ends with small ones.
 func computeUnitCosts(units []*unit) []int64 {
 	costs, totalBytes := make([]int64, len(units)), sumBytes(units)
-	for i := 1; i < len(units); i++ {
-		costs[i] = (passCost - passCost*units[len(units)-1].bytes/(3*maxPieceBytes)) * units[i-1].bytes / totalBytes
+	var earlierBytes, previousDueCost int64
+	for i, next := range units {
+		dueCost := (passCost - passCost*min(next.bytes, maxPieceBytes)/(3*maxPieceBytes)) * earlierBytes / totalBytes
+		costs[i], previousDueCost, earlierBytes = dueCost-previousDueCost, dueCost, earlierBytes+next.bytes
 	}
 	return costs
 }

@@ -98,3 +98,16 @@ func TestUnitStaysWithinItsLimitWhenTextsGrow(t *testing.T) {
 	require.NotEmpty(t, texts)
 	require.LessOrEqual(t, len(texts), maxUnitBytes/textBytes+1)
 }
+
+func TestLargeUnitsAreDueEarlyAlsoBesideSmallOnes(t *testing.T) {
+	var units []*unit
+	for _, byteCount := range append(slices.Repeat([]int64{maxPieceBytes}, 20), 1<<20) {
+		units = append(units, &unit{bytes: byteCount})
+	}
+	costs, dueCost := computeUnitCosts(units), int64(0)
+	for _, cost := range costs[:20] {
+		dueCost += cost
+	}
+	require.Less(t, dueCost, int64(passCost*2/3))
+	require.InDelta(t, passCost, dueCost+costs[20], passCost/100)
+}

@@ -15,10 +15,10 @@ import (
 // Linux treats a core with only SCHED_IDLE tasks as idle. It therefore puts two workers on one core, and leaves another without
 // any. Pinning each to a core of its own recovers about a tenth of the cores (journal/faster-rebuild.md).
 const (
-	pinInterval = 100 * time.Millisecond
-	// A pinned worker that gets less of an interval than minPinnedShare is released for ten, so that it can leave a busy core. On a
-	// busy machine, pinning gains nothing and delays requests (journal/worker-yield.md).
-	minPinnedShare = 0.4
+	pinInterval = 250 * time.Millisecond
+	// A pinned worker that gets less of an interval than minPinnedShare is released for the next, so that it can leave a busy core.
+	// Serving leaves short gaps on every core, which only a worker that stays there can use (journal/worker-yield.md).
+	minPinnedShare = 0.1
 	maxCoreCount   = 1024
 )
 
@@ -27,7 +27,7 @@ func startPinning(processID int) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var pinning sync.WaitGroup
 	pinning.Go(func() {
-		for pinUntilStarved(ctx, processID); ctxtime.TrySleep(ctx, 10*pinInterval); {
+		for pinUntilStarved(ctx, processID); ctxtime.TrySleep(ctx, pinInterval); {
 			pinUntilStarved(ctx, processID)
 		}
 	})
