@@ -15,27 +15,25 @@ type SearchProfile struct {
 	Rounds []RoundProfile `json:"rounds"`
 	// OmittedCallCount counts the calls after the first 128, which Rounds leaves out.
 	OmittedCallCount int `json:"omitted_calls,omitzero"`
-	// Statistics is set if the organization's table of statistics supplied them. A later page has them if its first page had. Logs omit them.
-	Statistics *TableStatistics `json:"statistics,omitzero"`
+	// Statistics is absent in a generation from before cluster version 3, which scores with exact counts. A later page has them if its first page had. Logs omit them.
+	Statistics *ScoringStatistics `json:"statistics,omitzero"`
 }
 
-// TableStatistics are the estimates with which a search scored.
-type TableStatistics struct {
-	// TableID changes whenever the organization's table is replaced.
-	TableID         string `json:"table_id"`
-	DocumentCount   uint64 `json:"document_count"`
-	TitleTokenCount uint64 `json:"title_token_count"`
-	ChunkCount      uint64 `json:"chunk_count"`
-	ChunkTokenCount uint64 `json:"chunk_token_count"`
+// ScoringStatistics are the estimates with which a search scored.
+type ScoringStatistics struct {
+	// TableID is set if the organization has a table of statistics, and changes whenever that is replaced.
+	TableID            string  `json:"table_id,omitempty"`
+	DocumentCount      uint64  `json:"document_count"`
+	AverageTitleLength float64 `json:"average_title_length"`
+	AverageChunkLength float64 `json:"average_chunk_length"`
 	// Terms has an element for each scored term of the query.
 	Terms []TermStatistics `json:"terms"`
 }
 
-// TermStatistics are the numbers of titles and chunks that have a term.
+// TermStatistics estimate the number of documents that have a term.
 type TermStatistics struct {
-	Term       string `json:"term"`
-	TitleCount uint64 `json:"title_count"`
-	ChunkCount uint64 `json:"chunk_count"`
+	Term          string `json:"term"`
+	DocumentCount uint64 `json:"document_count"`
 }
 
 // The values of RoundProfile.Name. An organization with one partition has only RoundSearch, as do most searches from a table of statistics.

@@ -74,7 +74,7 @@ type (
 	SearchResponse          = api.SearchResponse
 	Sort                    = api.Sort
 	Synonyms                = api.Synonyms
-	TableStatistics         = api.TableStatistics
+	ScoringStatistics       = api.ScoringStatistics
 	TermStatistics          = api.TermStatistics
 	TermExplanation         = api.TermExplanation
 	Token                   = api.Token

@@ -114,7 +114,7 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 		if created.Configuration.ClusterVersion, err = chooseClusterVersion(ctx, pool, addresses); err != nil {
 			return err
 		}
-		created.Configuration.Generations[0].HasStatisticsTables = version.GetVersion(created.Configuration) >= version.Version3
+		created.Configuration.Generations[0].StatisticsSecret = control.ChooseStatisticsSecret(created.Configuration)
 		return cmp.Or(distributeFirstMap(ctx, pool, created), errors.New("the nodes are starting their groups"))
 	})
 	if err := cmp.Or(err, refusal); err != nil {

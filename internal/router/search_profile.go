@@ -55,22 +55,25 @@ func runTracedSearch(ctx context.Context, s *server, x *exchange, query *pb.Sear
 	if !x.returnsProfile {
 		return reply, nil, err
 	}
-	profile.Statistics = formatTableStatistics(cmp.Or(query.Statistics, reply.GetStatistics()))
+	profile.Statistics = formatStatistics(cmp.Or(query.Statistics, reply.GetStatistics()))
 	return reply, profile, err
 }
 
-// formatTableStatistics returns nil unless statistics are from a table, and list their terms.
-func formatTableStatistics(statistics *pb.Statistics) *api.TableStatistics {
-	if statistics.GetTableId() == 0 || len(statistics.Terms) != len(statistics.ChunkFrequencies) {
+// formatStatistics returns nil unless statistics have noise, and list their terms.
+func formatStatistics(statistics *pb.Statistics) *api.ScoringStatistics {
+	if !statistics.GetHasNoise() || len(statistics.Terms) != len(statistics.ChunkFrequencies) {
 		return nil
 	}
-	formatted := &api.TableStatistics{
-		TableID: strconv.FormatUint(statistics.TableId, 16), DocumentCount: statistics.DocumentCount, TitleTokenCount: statistics.TitleTokenCount,
-		ChunkCount: statistics.ChunkCount, ChunkTokenCount: statistics.ChunkTokenCount,
+	formatted := &api.ScoringStatistics{
+		DocumentCount: statistics.DocumentCount, AverageTitleLength: float64(statistics.TitleTokenCount) / float64(statistics.DocumentCount),
+		AverageChunkLength: float64(statistics.ChunkTokenCount) / float64(statistics.ChunkCount),
+	}
+	if statistics.TableId != 0 {
+		formatted.TableID = strconv.FormatUint(statistics.TableId, 16)
 	}
 	for i, term := range statistics.Terms {
 		formatted.Terms = append(formatted.Terms, api.TermStatistics{
-			Term: strings.ToValidUTF8(string(term), "\uFFFD"), TitleCount: statistics.TitleFrequencies[i], ChunkCount: statistics.ChunkFrequencies[i],
+			Term: strings.ToValidUTF8(string(term), "\uFFFD"), DocumentCount: statistics.ChunkFrequencies[i],
 		})
 	}
 	return formatted

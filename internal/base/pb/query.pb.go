@@ -124,8 +124,13 @@ type Statistics struct {
 	Expansion *Expansion `protobuf:"bytes,120,opt,name=expansion,proto3" json:"expansion,omitempty"`
 	// The ID of the StatisticsTable that these are from, and so cover the whole organization, or 0 if they were counted.
 	TableId uint64 `protobuf:"fixed64,7,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
-	// With a table_id and lists_terms, the scoring terms.
-	Terms         [][]byte `protobuf:"bytes,8,rep,name=terms,proto3" json:"terms,omitempty"`
+	// With lists_terms, the scoring terms, unless the generation has no statistics_secret.
+	Terms [][]byte `protobuf:"bytes,8,rep,name=terms,proto3" json:"terms,omitempty"`
+	// If set, chunk_frequencies are exact numbers of documents, which search.ApplyNoise must replace once all ranges are added. It has the
+	// random bits for document_count, and then those for each term.
+	Noise []uint32 `protobuf:"fixed32,9,rep,packed,name=noise,proto3" json:"noise,omitempty"`
+	// Whether these are from a table or from search.ApplyNoise.
+	HasNoise      bool `protobuf:"varint,10,opt,name=has_noise,json=hasNoise,proto3" json:"has_noise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +226,20 @@ func (x *Statistics) GetTerms() [][]byte {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *Statistics) GetNoise() []uint32 {
+	if x != nil {
+		return x.Noise
+	}
+	return nil
+}
+
+func (x *Statistics) GetHasNoise() bool {
+	if x != nil {
+		return x.HasNoise
+	}
+	return false
 }
 
 // The last hit of the previous page.
@@ -2344,7 +2363,7 @@ const file_query_proto_rawDesc = "" +
 	"\rBoundsRequest\x12#\n" +
 	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"G\n" +
 	"\x0eBoundsResponse\x125\n" +
-	"\areports\x18\x01 \x03(\v2\x1b.genswitch.v1.ReplicaReportR\areports\"\xee\x02\n" +
+	"\areports\x18\x01 \x03(\v2\x1b.genswitch.v1.ReplicaReportR\areports\"\xa1\x03\n" +
 	"\n" +
 	"Statistics\x12%\n" +
 	"\x0edocument_count\x18\x01 \x01(\x04R\rdocumentCount\x12*\n" +
@@ -2356,7 +2375,10 @@ const file_query_proto_rawDesc = "" +
 	"\x11chunk_frequencies\x18\x06 \x03(\x04R\x10chunkFrequencies\x125\n" +
 	"\texpansion\x18x \x01(\v2\x17.genswitch.v1.ExpansionR\texpansion\x12\x19\n" +
 	"\btable_id\x18\a \x01(\x06R\atableId\x12\x14\n" +
-	"\x05terms\x18\b \x03(\fR\x05terms\"f\n" +
+	"\x05terms\x18\b \x03(\fR\x05terms\x12\x14\n" +
+	"\x05noise\x18\t \x03(\aR\x05noise\x12\x1b\n" +
+	"\thas_noise\x18\n" +
+	" \x01(\bR\bhasNoise\"f\n" +
 	"\vSearchAfter\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\x01R\x05score\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x19\n" +

@@ -76,6 +76,7 @@ func (m *Statistics) CloneVT() *Statistics {
 	r.ChunkTokenCount = m.ChunkTokenCount
 	r.Expansion = m.Expansion.CloneVT()
 	r.TableId = m.TableId
+	r.HasNoise = m.HasNoise
 	if rhs := m.TitleFrequencies; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -94,6 +95,11 @@ func (m *Statistics) CloneVT() *Statistics {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Terms = tmpContainer
+	}
+	if rhs := m.Noise; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Noise = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -891,6 +897,18 @@ func (this *Statistics) EqualVT(that *Statistics) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if len(this.Noise) != len(that.Noise) {
+		return false
+	}
+	for i, vx := range this.Noise {
+		vy := that.Noise[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.HasNoise != that.HasNoise {
+		return false
 	}
 	if !this.Expansion.EqualVT(that.Expansion) {
 		return false
@@ -2107,6 +2125,22 @@ func (m *Statistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.HasNoise {
+		i--
+		if m.HasNoise {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if len(m.Noise) > 0 {
+		i = protohelpers.EncodePackedFixed32(dAtA, i, m.Noise)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Noise)*4))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if len(m.Terms) > 0 {
 		for iNdEx := len(m.Terms) - 1; iNdEx >= 0; iNdEx-- {
@@ -4281,6 +4315,12 @@ func (m *Statistics) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Noise) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Noise)*4)) + len(m.Noise)*4
+	}
+	if m.HasNoise {
+		n += 2
+	}
 	if m.Expansion != nil {
 		l = m.Expansion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5620,6 +5660,78 @@ func (m *Statistics) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.Terms = append(m.Terms, make([]byte, postIndex-iNdEx))
 			copy(m.Terms[len(m.Terms)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.Noise = append(m.Noise, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.Noise) == 0 {
+					m.Noise = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.Noise = append(m.Noise, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Noise", wireType)
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoise", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNoise = bool(v != 0)
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Expansion", wireType)

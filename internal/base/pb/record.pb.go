@@ -627,12 +627,13 @@ type StatisticsTable struct {
 	Id uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
 	// The table was built from the texts up to this timestamp.
 	TextRevision uint64 `protobuf:"fixed64,4,opt,name=text_revision,json=textRevision,proto3" json:"text_revision,omitempty"`
-	// 0 removes the table.
+	// The estimate of the organization's documents against which drift is measured. No score uses it. 0 removes the table.
+	BuiltDocumentCount uint64 `protobuf:"varint,7,opt,name=built_document_count,json=builtDocumentCount,proto3" json:"built_document_count,omitempty"`
+	// The remaining fields have noise. The two token counts are document_count times the mean length of a title and of a chunk.
 	DocumentCount   uint64 `protobuf:"varint,5,opt,name=document_count,json=documentCount,proto3" json:"document_count,omitempty"`
 	TitleTokenCount uint64 `protobuf:"varint,6,opt,name=title_token_count,json=titleTokenCount,proto3" json:"title_token_count,omitempty"`
-	ChunkCount      uint64 `protobuf:"varint,7,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
 	ChunkTokenCount uint64 `protobuf:"varint,8,opt,name=chunk_token_count,json=chunkTokenCount,proto3" json:"chunk_token_count,omitempty"`
-	// The title and chunk frequency of a term that terms lacks.
+	// The frequency of a term that terms lacks.
 	RareFrequency uint64 `protobuf:"varint,9,opt,name=rare_frequency,json=rareFrequency,proto3" json:"rare_frequency,omitempty"`
 	HashSeed      uint64 `protobuf:"fixed64,10,opt,name=hash_seed,json=hashSeed,proto3" json:"hash_seed,omitempty"`
 	// In increasing order. docs/development/formats/store.md has their encoding.
@@ -699,6 +700,13 @@ func (x *StatisticsTable) GetTextRevision() uint64 {
 	return 0
 }
 
+func (x *StatisticsTable) GetBuiltDocumentCount() uint64 {
+	if x != nil {
+		return x.BuiltDocumentCount
+	}
+	return 0
+}
+
 func (x *StatisticsTable) GetDocumentCount() uint64 {
 	if x != nil {
 		return x.DocumentCount
@@ -709,13 +717,6 @@ func (x *StatisticsTable) GetDocumentCount() uint64 {
 func (x *StatisticsTable) GetTitleTokenCount() uint64 {
 	if x != nil {
 		return x.TitleTokenCount
-	}
-	return 0
-}
-
-func (x *StatisticsTable) GetChunkCount() uint64 {
-	if x != nil {
-		return x.ChunkCount
 	}
 	return 0
 }
@@ -1607,10 +1608,11 @@ type Generation struct {
 	Uuid []byte `protobuf:"bytes,21,opt,name=uuid,proto3" json:"uuid,omitempty"`
 	// If it is empty, the generation has one index, with its own id and uuid. See package sharing.
 	Indexes []*IndexUse `protobuf:"bytes,22,rep,name=indexes,proto3" json:"indexes,omitempty"`
-	// Large organizations score from a StatisticsTable. It is set for the generations created from cluster version 3 on.
-	HasStatisticsTables bool `protobuf:"varint,30,opt,name=has_statistics_tables,json=hasStatisticsTables,proto3" json:"has_statistics_tables,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set for the generations created from cluster version 3 on, which all have the same value. Their statistics have noise that is
+	// derived from it, and their large organizations score from a StatisticsTable.
+	StatisticsSecret []byte `protobuf:"bytes,31,opt,name=statistics_secret,json=statisticsSecret,proto3" json:"statistics_secret,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Generation) Reset() {
@@ -1713,11 +1715,11 @@ func (x *Generation) GetIndexes() []*IndexUse {
 	return nil
 }
 
-func (x *Generation) GetHasStatisticsTables() bool {
+func (x *Generation) GetStatisticsSecret() []byte {
 	if x != nil {
-		return x.HasStatisticsTables
+		return x.StatisticsSecret
 	}
-	return false
+	return nil
 }
 
 // An index, and the organizations for which one generation uses it.
@@ -2776,17 +2778,16 @@ const file_record_proto_rawDesc = "" +
 	"\x11empty_acl_version\x18\x0f \x01(\x03R\x0femptyAclVersion\x128\n" +
 	"\vpast_writes\x18\x10 \x03(\v2\x17.genswitch.v1.PastWriteR\n" +
 	"pastWrites\x12?\n" +
-	"\x0facl_past_writes\x18\x11 \x03(\v2\x17.genswitch.v1.PastWriteR\raclPastWrites\"\xfa\x02\n" +
+	"\x0facl_past_writes\x18\x11 \x03(\v2\x17.genswitch.v1.PastWriteR\raclPastWrites\"\x8b\x03\n" +
 	"\x0fStatisticsTable\x12\x19\n" +
 	"\bindex_id\x18\x01 \x01(\x04R\aindexId\x12\x1d\n" +
 	"\n" +
 	"index_uuid\x18\x02 \x01(\fR\tindexUuid\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12#\n" +
-	"\rtext_revision\x18\x04 \x01(\x06R\ftextRevision\x12%\n" +
+	"\rtext_revision\x18\x04 \x01(\x06R\ftextRevision\x120\n" +
+	"\x14built_document_count\x18\a \x01(\x04R\x12builtDocumentCount\x12%\n" +
 	"\x0edocument_count\x18\x05 \x01(\x04R\rdocumentCount\x12*\n" +
-	"\x11title_token_count\x18\x06 \x01(\x04R\x0ftitleTokenCount\x12\x1f\n" +
-	"\vchunk_count\x18\a \x01(\x04R\n" +
-	"chunkCount\x12*\n" +
+	"\x11title_token_count\x18\x06 \x01(\x04R\x0ftitleTokenCount\x12*\n" +
 	"\x11chunk_token_count\x18\b \x01(\x04R\x0fchunkTokenCount\x12%\n" +
 	"\x0erare_frequency\x18\t \x01(\x04R\rrareFrequency\x12\x1b\n" +
 	"\thash_seed\x18\n" +
@@ -2860,7 +2861,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12*\n" +
 	"\x11min_stuck_version\x18\x02 \x01(\x03R\x0fminStuckVersion\x12#\n" +
 	"\rstuck_version\x18\x03 \x01(\x03R\fstuckVersion\x12.\n" +
-	"\x13min_unknown_version\x18\x04 \x01(\x03R\x11minUnknownVersion\"\xf7\x02\n" +
+	"\x13min_unknown_version\x18\x04 \x01(\x03R\x11minUnknownVersion\"\xf0\x02\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -2872,8 +2873,8 @@ const file_record_proto_rawDesc = "" +
 	"\x12required_timestamp\x18\a \x01(\x06R\x11requiredTimestamp\x12'\n" +
 	"\x0faudit_timestamp\x18\x17 \x01(\x06R\x0eauditTimestamp\x12\x12\n" +
 	"\x04uuid\x18\x15 \x01(\fR\x04uuid\x120\n" +
-	"\aindexes\x18\x16 \x03(\v2\x16.genswitch.v1.IndexUseR\aindexes\x122\n" +
-	"\x15has_statistics_tables\x18\x1e \x01(\bR\x13hasStatisticsTables\"B\n" +
+	"\aindexes\x18\x16 \x03(\v2\x16.genswitch.v1.IndexUseR\aindexes\x12+\n" +
+	"\x11statistics_secret\x18\x1f \x01(\fR\x10statisticsSecret\"B\n" +
 	"\bIndexUse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04uuid\x18\x02 \x01(\fR\x04uuid\x12\x12\n" +

@@ -163,9 +163,9 @@ func (m *StatisticsTable) CloneVT() *StatisticsTable {
 	r.IndexId = m.IndexId
 	r.Id = m.Id
 	r.TextRevision = m.TextRevision
+	r.BuiltDocumentCount = m.BuiltDocumentCount
 	r.DocumentCount = m.DocumentCount
 	r.TitleTokenCount = m.TitleTokenCount
-	r.ChunkCount = m.ChunkCount
 	r.ChunkTokenCount = m.ChunkTokenCount
 	r.RareFrequency = m.RareFrequency
 	r.HashSeed = m.HashSeed
@@ -460,7 +460,6 @@ func (m *Generation) CloneVT() *Generation {
 	r.Ready = m.Ready
 	r.RequiredTimestamp = m.RequiredTimestamp
 	r.AuditTimestamp = m.AuditTimestamp
-	r.HasStatisticsTables = m.HasStatisticsTables
 	if rhs := m.Scheme; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -477,6 +476,11 @@ func (m *Generation) CloneVT() *Generation {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Indexes = tmpContainer
+	}
+	if rhs := m.StatisticsSecret; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.StatisticsSecret = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1086,7 +1090,7 @@ func (this *StatisticsTable) EqualVT(that *StatisticsTable) bool {
 	if this.TitleTokenCount != that.TitleTokenCount {
 		return false
 	}
-	if this.ChunkCount != that.ChunkCount {
+	if this.BuiltDocumentCount != that.BuiltDocumentCount {
 		return false
 	}
 	if this.ChunkTokenCount != that.ChunkTokenCount {
@@ -1531,7 +1535,7 @@ func (this *Generation) EqualVT(that *Generation) bool {
 	if this.AuditTimestamp != that.AuditTimestamp {
 		return false
 	}
-	if this.HasStatisticsTables != that.HasStatisticsTables {
+	if string(this.StatisticsSecret) != string(that.StatisticsSecret) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2601,8 +2605,8 @@ func (m *StatisticsTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.ChunkCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChunkCount))
+	if m.BuiltDocumentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BuiltDocumentCount))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -3410,17 +3414,14 @@ func (m *Generation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasStatisticsTables {
-		i--
-		if m.HasStatisticsTables {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if len(m.StatisticsSecret) > 0 {
+		i -= len(m.StatisticsSecret)
+		copy(dAtA[i:], m.StatisticsSecret)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StatisticsSecret)))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xf0
+		dAtA[i] = 0xfa
 	}
 	if m.AuditTimestamp != 0 {
 		i -= 8
@@ -4619,8 +4620,8 @@ func (m *StatisticsTable) SizeVT() (n int) {
 	if m.TitleTokenCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TitleTokenCount))
 	}
-	if m.ChunkCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChunkCount))
+	if m.BuiltDocumentCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BuiltDocumentCount))
 	}
 	if m.ChunkTokenCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChunkTokenCount))
@@ -4955,8 +4956,9 @@ func (m *Generation) SizeVT() (n int) {
 	if m.AuditTimestamp != 0 {
 		n += 10
 	}
-	if m.HasStatisticsTables {
-		n += 3
+	l = len(m.StatisticsSecret)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6747,9 +6749,9 @@ func (m *StatisticsTable) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChunkCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BuiltDocumentCount", wireType)
 			}
-			m.ChunkCount = 0
+			m.BuiltDocumentCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6759,7 +6761,7 @@ func (m *StatisticsTable) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ChunkCount |= uint64(b&0x7F) << shift
+				m.BuiltDocumentCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8938,11 +8940,11 @@ func (m *Generation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.AuditTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasStatisticsTables", wireType)
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StatisticsSecret", wireType)
 			}
-			var v int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8952,12 +8954,26 @@ func (m *Generation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasStatisticsTables = bool(v != 0)
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StatisticsSecret = append(m.StatisticsSecret[:0], dAtA[iNdEx:postIndex]...)
+			if m.StatisticsSecret == nil {
+				m.StatisticsSecret = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12760,9 +12776,9 @@ func (m *StatisticsTable) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChunkCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BuiltDocumentCount", wireType)
 			}
-			m.ChunkCount = 0
+			m.BuiltDocumentCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12772,7 +12788,7 @@ func (m *StatisticsTable) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ChunkCount |= uint64(b&0x7F) << shift
+				m.BuiltDocumentCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14946,11 +14962,11 @@ func (m *Generation) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.AuditTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasStatisticsTables", wireType)
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StatisticsSecret", wireType)
 			}
-			var v int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14960,12 +14976,23 @@ func (m *Generation) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasStatisticsTables = bool(v != 0)
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StatisticsSecret = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

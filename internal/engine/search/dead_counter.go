@@ -14,12 +14,41 @@ const (
 	maxSearchedDeletes = 96
 )
 
+// termCounts are the numbers of titles, chunks and documents that have a term.
+type termCounts struct {
+	segment.TermCounts
+	documents uint64
+}
+
+func (c *termCounts) addCounts(other termCounts) {
+	c.Add(other.TermCounts)
+	c.documents += other.documents
+}
+
+// addDocument takes the counts of one document, which has the term unless they are 0.
+func (c *termCounts) addDocument(counts segment.TermCounts) {
+	c.addCounts(termCounts{counts, min(counts.Titles+counts.Chunks, 1)})
+}
+
+// countDocuments returns the number of documents in postings that isCounted accepts.
+func (r *positionReader) countDocuments(s *segment.Segment, postings *segment.Postings, isCounted func(document uint32) bool) (count uint64) {
+	_ = r.visitParts(s, &postings.PositionList, func(positions []uint32) error { // The function never fails.
+		r.visitByDocument(s, positions, false, func(document uint32, _ []uint32) {
+			if isCounted(document) {
+				count++
+			}
+		})
+		return nil
+	})
+	return count
+}
+
 // deadCountChange is the difference between a cached entry and a view's delete list.
 type deadCountChange struct {
 	source   *snapshot
 	postings *segment.Postings
 	cached   *termEntry
-	counts   segment.TermCounts // among the deletes that only one of them has
+	counts   termCounts // among the deletes that only one of them has
 }
 
 // deadCounter counts the postings of deleted documents. It reads those of all segments in batches, so
@@ -36,7 +65,7 @@ var deadCounterPool = sync.Pool{New: func() any { return new(deadCounter) }}
 
 // countLivePostings returns the document frequencies of a term of c.table among the live documents. It starts
 // from the cached counts, so its cost depends on the deletes since the last query for the term.
-func (c *deadCounter) countLivePostings(segments []snapshot, termIndex int) (live segment.TermCounts) {
+func (c *deadCounter) countLivePostings(segments []snapshot, termIndex int) (live termCounts) {
 	entries := c.table.getEntries(termIndex)
 	c.changes = c.changes[:0]
 	for i := range entries {
@@ -52,7 +81,7 @@ func (c *deadCounter) countLivePostings(segments []snapshot, termIndex int) (liv
 		clear(c.postings)
 	}
 	for i := range entries {
-		live.Add(entries[i].getLiveCounts())
+		live.addCounts(entries[i].getLiveCounts())
 	}
 	return live
 }
@@ -64,7 +93,11 @@ func (c *deadCounter) recountChanges() {
 		change.postings = &c.postings[i]
 		change.postings.ReadHeader(change.source.segment, change.cached.location)
 		if change.cached.deleteCount == notCounted || len(change.source.deleted) == 0 {
-			change.cached.setLiveCounts(change.postings.Counts, 0)
+			total := termCounts{change.postings.Counts, uint64(change.postings.DocumentCount)}
+			if !change.postings.HasExactDocumentCount() {
+				total.documents = c.reader.countDocuments(change.source.segment, change.postings, func(uint32) bool { return true })
+			}
+			change.cached.setLiveCounts(total, 0)
 		}
 	}
 	c.changes = slices.DeleteFunc(c.changes, func(change deadCountChange) bool {
@@ -89,9 +122,10 @@ func (c *deadCounter) applyChanges() {
 	for _, change := range c.changes {
 		live, deleteCount := change.cached.getLiveCounts(), len(change.source.deleted)
 		if int(change.cached.deleteCount) > deleteCount {
-			live.Add(change.counts)
+			live.addCounts(change.counts)
 		} else {
-			live.Subtract(change.counts)
+			live.Subtract(change.counts.TermCounts)
+			live.documents -= change.counts.documents
 		}
 		change.cached.setLiveCounts(live, deleteCount)
 	}
@@ -125,7 +159,7 @@ func (c *deadCounter) countChange(index int) {
 		r.visitByDocument(s.segment, s.deadGranules.SelectPositions(s.segment, positions), start == 0,
 			func(document uint32, positions []uint32) {
 				if number := int(s.deleteNumbers.loadNumber(document)); start < number && number <= end {
-					change.counts.Add(s.segment.CountPassages(document, new(s.segment.GetExtent(document)), positions))
+					change.counts.addDocument(s.segment.CountPassages(document, new(s.segment.GetExtent(document)), positions))
 				}
 			})
 		return nil
@@ -142,7 +176,7 @@ func (c *deadCountChange) countListed(positions []uint32, start, end int) {
 			last++
 		}
 		if last > first {
-			c.counts.Add(c.source.segment.CountPassages(documents[i], &extents[i], positions[first:last]))
+			c.counts.addDocument(c.source.segment.CountPassages(documents[i], &extents[i], positions[first:last]))
 		}
 	}
 }
@@ -151,7 +185,7 @@ func (c *deadCounter) countRequested() {
 	r := &c.reader
 	for i, request := range r.prefetchLists() {
 		r.positions = request.list.AppendRange(r.positions[:0], request.start, request.end)
-		c.changes[request.index].counts.Add(request.segment.CountPassages(request.document, &c.extents[i], r.positions))
+		c.changes[request.index].counts.addDocument(request.segment.CountPassages(request.document, &c.extents[i], r.positions))
 	}
 	r.finishRequests()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/queryplan"
+	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
 // Statistics are the inputs of a query's scores. Those of disjoint sets of documents add up, field
@@ -30,6 +31,16 @@ func checkStatistics(q *queryplan.Plan, statistics *Statistics) error {
 // CollectStatistics returns the exact statistics of the view's live documents. A damaged segment
 // causes a *segment.CorruptionError.
 func (l *Lookup) CollectStatistics() (Statistics, error) {
+	return l.countTerms(func(counts termCounts) segment.TermCounts { return counts.TermCounts })
+}
+
+// CollectDocumentCounts is CollectStatistics for ApplyNoise. ChunkFrequencies count the documents that have a term anywhere, to
+// which one document adds at most 1. TitleFrequencies are 0.
+func (l *Lookup) CollectDocumentCounts() (Statistics, error) {
+	return l.countTerms(func(counts termCounts) segment.TermCounts { return segment.TermCounts{Chunks: counts.documents} })
+}
+
+func (l *Lookup) countTerms(selectFrequencies func(termCounts) segment.TermCounts) (Statistics, error) {
 	v, q := l.view, l.query
 	frequencies := make([]uint64, 2*q.ScoredCount)
 	statistics := Statistics{
@@ -43,7 +54,7 @@ func (l *Lookup) CollectStatistics() (Statistics, error) {
 		for terms := range slices.Chunk(q.Terms[:q.ScoredCount], max(maxPairCount/(len(v.segments)+1), 1)) {
 			counter.table.findTerms(v.indexID, v.segments, terms)
 			for i := range terms {
-				counts := counter.countLivePostings(v.segments, i)
+				counts := selectFrequencies(counter.countLivePostings(v.segments, i))
 				statistics.TitleFrequencies[index], statistics.ChunkFrequencies[index] = counts.Titles, counts.Chunks
 				if index++; l.PassCheckpoint() != nil {
 					return l.CheckpointError

@@ -18,8 +18,10 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
+var testNoiseKey = DeriveNoiseKey([]byte("secret"), "acme")
+
 func buildTable(t *testing.T, index *Index, documentShare float64) *pb.StatisticsTable {
-	table, err := index.GetView().BuildStatisticsTable(documentShare, 1, func() {})
+	table, err := index.GetView().BuildStatisticsTable(documentShare, testNoiseKey, func() {})
 	require.NoError(t, err)
 	return table
 }
@@ -28,7 +30,7 @@ func parseWords(scheme *analysis.Scheme, text string) *queryplan.Plan {
 	return parser.ParseRequest(scheme, &pb.SearchRequest{Query: text, MatchAny: true, QueryVersion: 3}, parser.Environment{}).Plan
 }
 
-func TestTableHasTheCountsOfFrequentTermsAndOneFrequencyForOthers(t *testing.T) {
+func TestTableEqualsTheCountedStatistics(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		scheme, index, ordinal := generateScheme(t, random), NewIndex(), Ordinal(0)
@@ -43,18 +45,15 @@ func TestTableHasTheCountsOfFrequentTermsAndOneFrequencyForOthers(t *testing.T) 
 			index.Add([]*segment.Segment{built, copyToFile(t, built), copyToFile(t, built)}[i], ordinals)
 		}
 		query := parseWords(scheme, generateText(random, 40)+" absent")
-		counted, err := index.GetView().NewLookup(query).CollectStatistics()
-		require.NoError(t, err)
-		estimated := LookUpStatistics(query, buildTable(t, index, 0.25))
-		require.Equal(t, []uint64{4 * counted.DocumentCount, 4 * counted.TitleTokenCount, 4 * counted.ChunkCount, 4 * counted.ChunkTokenCount},
-			[]uint64{estimated.DocumentCount, estimated.TitleTokenCount, estimated.ChunkCount, estimated.ChunkTokenCount})
+		counted, estimated := countWithNoise(t, index, query, testNoiseKey), LookUpStatistics(query, buildTable(t, index, 0.25))
+		require.Equal(t, 4*counted.DocumentCount, estimated.DocumentCount)
+		require.Equal(t, []uint64{counted.TitleTokenCount, counted.ChunkTokenCount}, []uint64{estimated.TitleTokenCount / 4, estimated.ChunkTokenCount / 4})
 		for i, term := range ListScoredTerms(query) {
-			titleCount, chunkCount := counted.TitleFrequencies[i], counted.ChunkFrequencies[i]
-			if titleCount+chunkCount < minListedFrequency {
-				titleCount, chunkCount = 0, 0
+			expected := 4 * counted.ChunkFrequencies[i]
+			if expected <= 4*maxHiddenCount {
+				expected = 5 // The step of 4 documents.
 			}
-			require.InEpsilon(t, 4*max(titleCount, minListedFrequency/2), estimated.TitleFrequencies[i], 0.01, "seed %d, term %q", seed, term)
-			require.InEpsilon(t, 4*max(chunkCount, minListedFrequency/2), estimated.ChunkFrequencies[i], 0.01, "seed %d, term %q", seed, term)
+			require.Equal(t, expected, estimated.ChunkFrequencies[i], "seed %d, term %q", seed, term)
 		}
 	}
 }
@@ -66,11 +65,11 @@ func TestTableDiscountsDeletedDocuments(t *testing.T) {
 		documents = append(documents, reference.Document{ID: fmt.Sprint(i), Body: []string{"vpn", "printer"}[i%2]})
 	}
 	index := buildIndex(scheme, documents...)
-	for ordinal := range Ordinal(300) {
+	for ordinal := range Ordinal(290) {
 		index.Remove(ordinal)
 	}
 	estimated := LookUpStatistics(parseWords(scheme, "vpn"), buildTable(t, index, 1))
-	require.Equal(t, []uint64{100, 50}, []uint64{estimated.DocumentCount, estimated.ChunkFrequencies[0]})
+	require.Equal(t, []uint64{112, 56}, []uint64{estimated.DocumentCount, estimated.ChunkFrequencies[0]})
 }
 
 func TestTableKeepsTheMostFrequentTermsWithinItsLimit(t *testing.T) {
@@ -80,27 +79,12 @@ func TestTableKeepsTheMostFrequentTermsWithinItsLimit(t *testing.T) {
 		fmt.Fprintf(&body, "w%d ", i)
 	}
 	var documents []reference.Document
-	for i := range 2 * minListedFrequency {
-		documents = append(documents, reference.Document{ID: fmt.Sprint(i), Body: []string{body.String(), ""}[i%2] + "vpn"})
+	for i := range 40 {
+		documents = append(documents, reference.Document{ID: fmt.Sprint(i), Body: []string{body.String(), "", ""}[i%3] + "vpn"})
 	}
 	table := buildTable(t, buildIndex(scheme, documents...), 1)
 	require.LessOrEqual(t, len(table.Terms), maxTableTerms)
-	require.Equal(t, []uint64{2 * minListedFrequency}, LookUpStatistics(parseWords(scheme, "vpn"), table).ChunkFrequencies)
-}
-
-func TestTableKeepsATermsShareOfTheChunksAfterLongDocumentsAreDeleted(t *testing.T) {
-	scheme := mustParseScheme(t, analysis.BenchmarkSchemeJSON)
-	var documents []reference.Document
-	for i := range 200 {
-		documents = append(documents, reference.Document{ID: fmt.Sprint(i), Body: strings.Repeat([]string{"vpn ", "printer "}[i%2], 1+2000*(1-i/100))})
-	}
-	index := buildIndex(scheme, documents...)
-	for ordinal := range Ordinal(100) {
-		index.Remove(ordinal)
-	}
-	estimated := LookUpStatistics(parseWords(scheme, "vpn"), buildTable(t, index, 1))
-	require.EqualValues(t, 100, estimated.ChunkCount)
-	require.InDelta(t, 50, estimated.ChunkFrequencies[0], 1)
+	require.Equal(t, []uint64{40}, LookUpStatistics(parseWords(scheme, "vpn"), table).ChunkFrequencies)
 }
 
 func BenchmarkBuildStatisticsTable(b *testing.B) {
@@ -117,7 +101,7 @@ func BenchmarkBuildStatisticsTable(b *testing.B) {
 		index.Add(builder.Finish(), ordinals)
 	}
 	for b.Loop() {
-		table, err := index.GetView().BuildStatisticsTable(1, 1, func() {})
+		table, err := index.GetView().BuildStatisticsTable(1, testNoiseKey, func() {})
 		require.NoError(b, err)
 		b.ReportMetric(float64(len(table.Terms)), "terms")
 	}

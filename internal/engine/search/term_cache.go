@@ -20,20 +20,20 @@ const (
 type termEntry struct {
 	membershipID membershipID
 	location     segment.Term
-	// Without the first deleteCount documents of the segment's delete list, these many titles and chunks have the term.
-	deleteCount            int32
-	liveTitles, liveChunks uint32
+	// Without the first deleteCount documents of the segment's delete list, these many documents, titles and chunks have the term.
+	deleteCount                           int32
+	liveDocuments, liveTitles, liveChunks uint32
 }
 
 // notCounted is the deleteCount of an entry that has only its location.
 const notCounted = -1
 
-func (e *termEntry) getLiveCounts() segment.TermCounts {
-	return segment.TermCounts{Titles: uint64(e.liveTitles), Chunks: uint64(e.liveChunks)}
+func (e *termEntry) getLiveCounts() termCounts {
+	return termCounts{segment.TermCounts{Titles: uint64(e.liveTitles), Chunks: uint64(e.liveChunks)}, uint64(e.liveDocuments)}
 }
 
-func (e *termEntry) setLiveCounts(live segment.TermCounts, deleteCount int) {
-	e.deleteCount, e.liveTitles, e.liveChunks = int32(deleteCount), uint32(live.Titles), uint32(live.Chunks)
+func (e *termEntry) setLiveCounts(live termCounts, deleteCount int) {
+	e.deleteCount, e.liveDocuments, e.liveTitles, e.liveChunks = int32(deleteCount), uint32(live.documents), uint32(live.Titles), uint32(live.Chunks)
 }
 
 type termKey struct {
@@ -50,7 +50,7 @@ type termCacheSet struct {
 	groups   [termCacheWays][slotsPerGroup]termEntry
 }
 
-// termCache is a set-associative cache of 22 MiB without pointers. All indexes share it, so that its size does not
+// termCache is a set-associative cache of 26 MiB without pointers. All indexes share it, so that its size does not
 // grow with the number of organizations. No ID is reused, so the entries of a dropped segment need no invalidation.
 var (
 	termCache    [termCacheSetCount]termCacheSet

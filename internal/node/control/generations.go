@@ -194,10 +194,23 @@ func addGeneration(configuration *pb.Configuration, generation *pb.Generation, i
 			generation.SnapshotTimestamp = max(generation.SnapshotTimestamp, replica.Clock)
 		}
 	}
-	generation.HasStatisticsTables = version.GetVersion(configuration) >= version.Version3
+	generation.StatisticsSecret = ChooseStatisticsSecret(configuration)
 	configuration.LastGenerationId = generation.Id
 	configuration.Generations = append(configuration.Generations, generation)
 	return generation.Id, nil
+}
+
+// ChooseStatisticsSecret returns pb.Generation.StatisticsSecret for a new generation. With another secret in each, a user could average their noise.
+func ChooseStatisticsSecret(configuration *pb.Configuration) []byte {
+	if version.GetVersion(configuration) < version.Version3 {
+		return nil
+	}
+	for _, generation := range configuration.Generations {
+		if len(generation.StatisticsSecret) > 0 {
+			return generation.StatisticsSecret
+		}
+	}
+	return []byte(rand.Text())
 }
 
 // planGeneration assigns the ID and the indexes that generation would get in configuration.

@@ -19,7 +19,9 @@ import (
 func (n splitNode) enableTables(r *replica, isEnabled bool) {
 	configuration := r.state.Load().configuration.CloneVT()
 	configuration.Revision++
-	configuration.Generations[0].HasStatisticsTables = isEnabled
+	if configuration.Generations[0].StatisticsSecret = nil; isEnabled {
+		configuration.Generations[0].StatisticsSecret = []byte("secret")
+	}
 	n.applyRecord(r, &pb.Record{Configuration: configuration})
 }
 
@@ -124,7 +126,7 @@ func TestErasureDeletesTheTableAndRefusesALateOne(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
 	r, tableID := n.loadParentWithTable()
 	late := &pb.Operation{
-		Kind: pb.OperationKind_OPERATION_KIND_SET_STATISTICS_TABLE, Org: splitOrg, Version: int64(tableID), StatisticsTable: &pb.StatisticsTable{IndexId: 1, DocumentCount: 1},
+		Kind: pb.OperationKind_OPERATION_KIND_SET_STATISTICS_TABLE, Org: splitOrg, Version: int64(tableID), StatisticsTable: &pb.StatisticsTable{IndexId: 1, BuiltDocumentCount: 1},
 	}
 	erasure := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: splitOrg, Range: keyspace.GetOrgRange(splitOrg).Encode()}
 	result := n.applyRecord(r, &pb.Record{FormatVersion: store.RecordFormatVersion, Operations: []*pb.Operation{erasure, late}})

@@ -31,7 +31,7 @@ func listEntries(timestamp uint64, texts ...string) *pb.MembershipList {
 func newTestSource(t *testing.T, texts ...string) (*pb.HomeCopy, *analysis.Scheme) {
 	scheme, err := analysis.ParseScheme([]byte(analysis.InitialSchemeJSON))
 	require.NoError(t, err)
-	return &pb.HomeCopy{Table: &pb.StatisticsTable{Id: 1, DocumentCount: 10, ChunkCount: 10, RareFrequency: 2}, Memberships: listEntries(10, texts...)}, scheme
+	return &pb.HomeCopy{Table: &pb.StatisticsTable{Id: 1, DocumentCount: 10, RareFrequency: 2}, Memberships: listEntries(10, texts...)}, scheme
 }
 
 func TestCopyFollowsNestedGroupsAndChangesThatArriveOutOfOrder(t *testing.T) {

@@ -25,7 +25,7 @@ func TestBooleanQueriesAndTimestampsOfASplitOrganization(t *testing.T) {
 		request := client.SearchRequest{Query: query, Limit: 7}
 		hits := org.readAllPages(f.api, request, oldGeneration)
 		require.NotEmpty(t, hits, query)
-		org.requireHits(index, request, hits, len(org.documents))
+		org.requireHits(org.applyStatistics(index, request), request, hits, len(org.documents))
 	}
 
 	var expectedIDs, actualIDs []string

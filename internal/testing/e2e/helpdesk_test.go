@@ -35,7 +35,7 @@ func TestPrefixTotalAndSortHoldAcrossSplits(t *testing.T) {
 	bodyPatterns := []*regexp.Regexp{regexp.MustCompile(`\bprin`), regexp.MustCompile(`\b(vpn|to)`), regexp.MustCompile(`\breset\b`)}
 	for round, query := range []string{"PRIN* -andr*", "vpn to*", "reset"} {
 		request := client.SearchRequest{Query: query, Limit: 7}
-		org.requireHits(index, request, org.readAllPages(f.api, request, oldGeneration), len(org.documents))
+		org.requireHits(org.applyStatistics(index, request), request, org.readAllPages(f.api, request, oldGeneration), len(org.documents))
 		matches := slices.DeleteFunc(index.Search(query, false), func(hit reference.Hit) bool { return org.revoked[hit.ID] })
 		order, sign := []string{client.OrderAscending, client.OrderDescending}[round%2], 1-2*(round%2)
 		getRank := func(id string) int {

@@ -13,7 +13,7 @@ import (
 // requireOmitted checks that no kind of read shows readerUser a document in o.revoked, and that the others score as in the reference.
 func (o *organization) requireOmitted(isStale bool) {
 	o.t.Helper()
-	request := client.SearchRequest{Query: commonTerm, Limit: maxPageSize, Total: true, Facets: []string{"status"}}
+	request := client.SearchRequest{Query: commonTerm, Limit: maxPageSize, Total: true, Facets: []string{"status"}, Profile: true}
 	var response *client.SearchResponse
 	waitUntil(o.t, "the answer has all other documents", func() (err error) {
 		if response, err = o.searchOnce(o.api, request); err == nil && (len(response.Hits) != len(o.documents)-len(o.revoked) || response.Stale && !isStale) {
@@ -22,7 +22,7 @@ func (o *organization) requireOmitted(isStale bool) {
 		return err
 	})
 	require.Equal(o.t, isStale, response.Stale)
-	o.requireHits(o.buildReference(response.Generation), request, response.Hits, request.Limit)
+	o.requireHits(o.applyLastStatistics(o.buildReference(response.Generation)), request, response.Hits, request.Limit)
 	require.EqualValues(o.t, len(response.Hits), *response.Total)
 	require.EqualValues(o.t, len(response.Hits), response.Facets["status"].Values[0].Count)
 	for id := range o.revoked {

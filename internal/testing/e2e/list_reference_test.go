@@ -33,7 +33,7 @@ func checkRandomLists(t *testing.T, org *organization) {
 		request := lists.DrawRequest(random)
 		request.Query = []string{"*", "vpn", "vpn OR token"}[i%3]
 		var matches []lists.Match
-		for _, hit := range index.Search(request.Query, false) {
+		for _, hit := range org.applyStatistics(index, client.SearchRequest{Query: request.Query}).Search(request.Query, false) {
 			if !org.revoked[hit.ID] {
 				matches = append(matches, lists.Match{Hit: hit, Attributes: attributes[hit.ID]})
 			}

@@ -52,8 +52,8 @@ type organization struct {
 	documents   map[string]client.Operation
 	deleted     map[string]bool
 	revoked     map[string]bool
-	// lastTable has the statistics of the last profiled first page, or is nil if that counted them.
-	lastTable *client.TableStatistics
+	// lastStatistics are those of the last profiled first page, or nil if its generation has exact ones.
+	lastStatistics *client.ScoringStatistics
 }
 
 func (f *fixture) newOrganization(name string) *organization {
@@ -181,7 +181,7 @@ func (o *organization) searchOnce(api *client.Client, request client.SearchReque
 		return nil, err
 	}
 	if request.Profile && request.Cursor == "" {
-		o.lastTable = response.Profile.Statistics
+		o.lastStatistics = response.Profile.Statistics
 	}
 	for _, hit := range response.Hits {
 		document, exists := o.documents[hit.ID]
@@ -224,6 +224,25 @@ func (o *organization) buildReference(generation string) *reference.Index {
 	return reference.NewIndex(scheme.ResolveOrg(o.name), documents)
 }
 
+// applyLastStatistics returns index with o.lastStatistics. Unless those are from a table, they must be the counts of index with some offsets.
+func (o *organization) applyLastStatistics(index *reference.Index) *reference.Index {
+	o.t.Helper()
+	if o.lastStatistics != nil && o.lastStatistics.TableID == "" {
+		for term, offsets := range index.FindOffsets(o.lastStatistics) {
+			require.NotZero(o.t, offsets, "no offset explains term %q in %+v", term, o.lastStatistics)
+		}
+	}
+	return index.WithStatistics(o.lastStatistics)
+}
+
+// applyStatistics returns index with the statistics that the first page of request has now.
+func (o *organization) applyStatistics(index *reference.Index, request client.SearchRequest) *reference.Index {
+	o.t.Helper()
+	request.Profile, request.Cursor = true, ""
+	o.searchUntilFresh(o.api, request)
+	return o.applyLastStatistics(index)
+}
+
 // requireHits compares hits with the first limit matches that readerUser may read.
 func (o *organization) requireHits(index *reference.Index, request client.SearchRequest, hits []client.Hit, limit int) {
 	o.t.Helper()
@@ -252,11 +271,11 @@ func (o *organization) requireReferenceAnswers(api *client.Client, generation st
 		if response.Generation != generation {
 			o.t.Fatalf("generation %s answered, expected %s", response.Generation, generation)
 		}
-		o.requireHits(index.WithTable(o.lastTable), request, response.Hits, request.Limit)
+		o.requireHits(o.applyLastStatistics(index), request, response.Hits, request.Limit)
 
 		request.Limit, request.Snippets = maxPageSize, new(false)
 		hits := o.readAllPages(api, request, generation)
-		o.requireHits(index.WithTable(o.lastTable), request, hits, len(o.documents)+1)
+		o.requireHits(o.applyLastStatistics(index), request, hits, len(o.documents)+1)
 	}
 }
 

@@ -84,7 +84,7 @@ func TestPresetsKeepWhatUsersFind(t *testing.T) {
 				if hasHit := slices.ContainsFunc(response.Hits, func(hit client.Hit) bool { return hit.ID == id }); hasHit != expectsHit {
 					t.Errorf("%s: query=%q, body=%q: hasHit=%t", preset.Name, query, org.documents[id].Body, hasHit)
 				}
-				org.requireHits(index, request, response.Hits, len(documents))
+				org.requireHits(org.applyStatistics(index, request), request, response.Hits, len(documents))
 			}
 		}
 		for i, test := range presetCases {

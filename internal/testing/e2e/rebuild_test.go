@@ -155,7 +155,7 @@ func TestCursorKeepsItsGenerationAcrossCutover(t *testing.T) {
 
 	request := client.SearchRequest{Query: "reset", Limit: 10}
 	firstPage := org.searchUntilFresh(f.routerClients[0], request)
-	index := org.buildReference(oldGeneration)
+	index := org.applyStatistics(org.buildReference(oldGeneration), request)
 	f.cutOver()
 	// Later pages check permissions again, and ignore the change of statistics.
 	org.writeOperations(org.newRevocation(index.Search(request.Query, false)[25].ID))

@@ -54,7 +54,7 @@ func TestResultLists(t *testing.T) {
 		for _, hit := range org.searchUntilFresh(f.api, request).Hits {
 			ids = append(ids, hit.ID)
 		}
-		for _, hit := range org.buildReference(oldGeneration).SearchWithMinWords(request.Query, true, 2) {
+		for _, hit := range org.applyStatistics(org.buildReference(oldGeneration), request).SearchWithMinWords(request.Query, true, 2) {
 			if !org.revoked[hit.ID] {
 				expectedIDs = append(expectedIDs, hit.ID)
 			}

@@ -78,7 +78,8 @@ func TestDamagedHitIDIsNeverReturned(t *testing.T) {
 		_, err = file.WriteAt([]byte(formatID(3)), int64(offset))
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
-		request := client.SearchRequest{Query: commonTerm, User: readerUser, Limit: 97, Generation: newGeneration}
-		org.requireHits(org.buildReference(newGeneration), request, org.searchUntilFresh(api, request).Hits, request.Limit)
+		request := client.SearchRequest{Query: commonTerm, User: readerUser, Limit: 97, Generation: newGeneration, Profile: true}
+		hits := org.searchUntilFresh(api, request).Hits
+		org.requireHits(org.applyLastStatistics(org.buildReference(newGeneration)), request, hits, request.Limit)
 	})
 }

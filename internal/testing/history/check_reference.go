@@ -64,6 +64,7 @@ func (c *checker) compareWithReference(searches []*Search, total tally) error {
 	}
 	var mutex sync.Mutex
 	var workers errgroup.Group
+	offsets := &knownOffsets{excluded: map[offsetKey]reference.OffsetSet{}}
 	workers.SetLimit(min(runtime.GOMAXPROCS(0), maxReferenceIndexes))
 	for period, group := range groups {
 		workers.Go(func() error {
@@ -71,7 +72,7 @@ func (c *checker) compareWithReference(searches []*Search, total tally) error {
 			if err != nil {
 				return err
 			}
-			counts := c.compareGroup(source, period, group)
+			counts := c.compareGroup(source, period, group, offsets)
 			mutex.Lock()
 			defer mutex.Unlock()
 			total.mergeTally(counts)
@@ -81,7 +82,7 @@ func (c *checker) compareWithReference(searches []*Search, total tally) error {
 	return workers.Wait()
 }
 
-func (c *checker) compareGroup(source corpus.Source, period editFreePeriod, searches []*Search) tally {
+func (c *checker) compareGroup(source corpus.Source, period editFreePeriod, searches []*Search, offsets *knownOffsets) tally {
 	bounds := c.header.Orgs[period.org]
 	var documents []reference.Document
 	indexes, attributes := map[string]DocumentIndex{}, map[string]Attributes{}
@@ -96,9 +97,10 @@ func (c *checker) compareGroup(source corpus.Source, period editFreePeriod, sear
 	referenceIndex := reference.NewIndex(period.scheme.ResolveOrg(bounds.Name), documents)
 	counts := newTally()
 	c.checkTableEstimates(referenceIndex, searches, counts)
+	c.checkOffsets(referenceIndex, period, searches, offsets, counts)
 	for _, search := range searches {
 		user := c.resolveAccess(search.Org, search.User, search.getSpanStart(), search.End)
-		matches := slices.DeleteFunc(referenceIndex.WithTable(search.Statistics).Search(search.Query, search.MatchAny), func(match reference.Hit) bool {
+		matches := slices.DeleteFunc(referenceIndex.WithStatistics(search.Statistics).Search(search.Query, search.MatchAny), func(match reference.Hit) bool {
 			return !search.Filter.matchAttributes(attributes[match.ID])
 		})
 		s := c.newSearchSubject(search, counts)

@@ -201,8 +201,8 @@ type Search struct {
 	Total      int64  `json:"total,omitempty"`
 	// FacetCounts is keyed by GetFacetKey.
 	FacetCounts map[string]int64 `json:"facet_counts,omitempty"`
-	// Statistics are, with Compare, those that the first page reported, or nil if it counted them.
-	Statistics *api.TableStatistics `json:"statistics,omitempty"`
+	// Statistics are, with Compare, those that the first page reported, or nil if its generation has exact ones.
+	Statistics *api.ScoringStatistics `json:"statistics,omitempty"`
 }
 
 // AnyRevision is the Probe.Revision of a marker that every revision of a document contains.

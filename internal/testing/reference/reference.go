@@ -4,6 +4,7 @@ package reference
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -40,6 +41,8 @@ type Index struct {
 	documents []analyzedDocument
 	titles    statistics
 	chunks    statistics
+	// documentCounts has the number of documents with each term in their title or body.
+	documentCounts map[string]int
 }
 
 type analyzedDocument struct {
@@ -57,14 +60,15 @@ type passage struct {
 
 // statistics describes all titles or all chunks.
 type statistics struct {
-	passageCount, tokenCount int
-	documentFrequencies      map[string]int
+	passageCount        int
+	tokenCount          float64
+	documentFrequencies map[string]int
 }
 
 // NewIndex analyzes documents, whose IDs must be distinct.
 func NewIndex(scheme *analysis.Scheme, documents []Document) *Index {
 	x := &Index{
-		scheme: scheme,
+		scheme: scheme, documentCounts: map[string]int{},
 		titles: statistics{documentFrequencies: map[string]int{}},
 		chunks: statistics{documentFrequencies: map[string]int{}},
 	}
@@ -79,6 +83,13 @@ func NewIndex(scheme *analysis.Scheme, documents []Document) *Index {
 		}
 		for _, chunk := range scheme.SplitChunks(body, bodyTokens) {
 			analyzed.chunks = append(analyzed.chunks, x.chunks.addPassage(bodyTokens[chunk.StartToken:chunk.EndToken]))
+		}
+		terms := maps.Clone(analyzed.title.termFrequencies)
+		for _, chunk := range analyzed.chunks {
+			maps.Copy(terms, chunk.termFrequencies)
+		}
+		for term := range terms {
+			x.documentCounts[term]++
 		}
 		x.documents = append(x.documents, analyzed)
 	}
@@ -170,8 +181,7 @@ func compareRanks(a, b Hit) int {
 }
 
 func (x *Index) computeIDF(term string, s statistics) float64 {
-	// The estimate of a table can exceed the number of passages, which then counts as that high.
-	n, df := float64(max(s.passageCount, s.documentFrequencies[term])), float64(s.documentFrequencies[term])
+	n, df := float64(s.passageCount), float64(s.documentFrequencies[term])
 	if x.scheme.Scorer.Type == analysis.ScorerBM25 {
 		return math.Log(1 + (n-df+0.5)/(df+0.5))
 	}
@@ -198,7 +208,7 @@ func (x *Index) weighScoredTerm(term scoredTerm, s statistics) (maxWeight float6
 
 // weighFrequency returns the part of a term's score that depends on the passage.
 func (x *Index) weighFrequency(term string, p passage, s statistics) float64 {
-	scorer, length, averageLength := &x.scheme.Scorer, float64(p.tokenCount), float64(s.tokenCount)/float64(s.passageCount)
+	scorer, length, averageLength := &x.scheme.Scorer, float64(p.tokenCount), s.getMeanLength()
 	switch tf := float64(p.termFrequencies[term]); {
 	case tf == 0:
 		return 0
@@ -218,6 +228,6 @@ func (s *statistics) addPassage(tokens []analysis.Token) passage {
 		s.documentFrequencies[term]++
 	}
 	s.passageCount++
-	s.tokenCount += len(tokens)
+	s.tokenCount += float64(len(tokens))
 	return p
 }

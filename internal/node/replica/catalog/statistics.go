@@ -33,7 +33,7 @@ func (c *Catalog) setStatisticsTable(update store.OrgStatistics) {
 	defer o.mutex.Unlock()
 	replaced := o.getViewLocked().FindStatisticsTable(table.IndexId, string(table.IndexUuid))
 	o.statisticsTables = slices.DeleteFunc(slices.Clone(o.statisticsTables), func(other *pb.StatisticsTable) bool { return other == replaced })
-	if table.DocumentCount > 0 {
+	if table.BuiltDocumentCount > 0 {
 		o.statisticsTables = append(o.statisticsTables, table)
 	}
 	o.view, o.revision = nil, max(o.revision, keyspace.Timestamp(table.Id))

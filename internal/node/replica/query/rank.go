@@ -29,7 +29,7 @@ func (w *worker) collectStatistics(v *view, request *pb.StatisticsRequest, limit
 		if err != nil {
 			return nil, v.reportIndexError(w.request.Org, err)
 		}
-		statistics, err := w.findStatistics(v, lookup)
+		statistics, err := w.findPartialStatistics(v, lookup)
 		if err != nil {
 			return nil, v.reportIndexError(w.request.Org, err)
 		}

@@ -5,11 +5,11 @@ package statistics
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
@@ -49,7 +49,8 @@ type Table struct {
 	org  *catalog.Org
 	view *catalog.View
 	// index is nil if no generation uses the table.
-	index *generation.Index
+	index  *generation.Index
+	secret []byte
 	// keyShare is the fraction of the organization's keys that the partition holds.
 	keyShare         float64
 	minDocumentCount int64
@@ -57,6 +58,7 @@ type Table struct {
 
 // ListTables returns the tables of p's organizations, and the missing ones of p.Generations.
 func (p *Partition) ListTables() (tables []Table) {
+	var secret []byte
 	for _, org := range p.Documents.ListTableCandidates(p.MinDocumentCount) {
 		if !p.Keys.Contains(keyspace.Key{OrgHash: org.Hash}) {
 			continue
@@ -66,13 +68,13 @@ func (p *Partition) ListTables() (tables []Table) {
 			indexes[generation.Key{ID: generation.ID(table.IndexId), UUID: string(table.IndexUuid)}] = nil
 		}
 		for _, g := range p.Generations {
-			if index := g.GetIndex(org.Name); g.GetSettings().HasStatisticsTables {
-				indexes[index.GetKey()] = index
+			if index := g.GetIndex(org.Name); len(g.GetSettings().StatisticsSecret) > 0 {
+				indexes[index.GetKey()], secret = index, g.GetSettings().StatisticsSecret
 			}
 		}
 		for key, index := range indexes {
 			if current := view.FindStatisticsTable(uint64(key.ID), key.UUID); current != nil || view.Size.DocumentCount >= p.MinDocumentCount {
-				tables = append(tables, Table{Key{org.Name, key}, current, org, view, index, p.Keys.MeasureKeyShare(org.Hash), p.MinDocumentCount})
+				tables = append(tables, Table{Key{org.Name, key}, current, org, view, index, secret, p.Keys.MeasureKeyShare(org.Hash), p.MinDocumentCount})
 			}
 		}
 	}
@@ -85,7 +87,7 @@ func (t *Table) IsDue(scansDocuments bool) bool {
 	if t.Current == nil || t.index == nil {
 		return true
 	}
-	liveCount, builtCount := float64(t.view.Size.DocumentCount), float64(t.Current.DocumentCount)*t.keyShare
+	liveCount, builtCount := float64(t.view.Size.DocumentCount), float64(t.Current.BuiltDocumentCount)*t.keyShare
 	keptCount := min(liveCount, builtCount)
 	if !scansDocuments {
 		return max(liveCount, builtCount) > 2*keptCount
@@ -138,7 +140,7 @@ func (t *Table) sampleIndex(ctx context.Context) (*pb.StatisticsTable, error) {
 	if indexedCount := int64(view.Index.CountDocuments()); 4*indexedCount < 3*t.view.Size.DocumentCount {
 		return nil, fmt.Errorf("the index has %d of %d documents", indexedCount, t.view.Size.DocumentCount)
 	}
-	table, err := view.Index.BuildStatisticsTable(t.keyShare, rand.Uint64(), new(pressure.Yielder).Yield)
+	table, err := view.Index.BuildStatisticsTable(t.keyShare, search.DeriveNoiseKey(t.secret, t.Org), new(pressure.Yielder).Yield)
 	if err != nil {
 		// No query reads a generation that is not ready, so nothing else may find its damaged segment.
 		t.index.ReportIndexError(t.org, err)

@@ -29,7 +29,7 @@ func (b *Batch) setStatisticsTable(operation *pb.Operation, timestamp keyspace.T
 	next.Table.Id = uint64(timestamp)
 	b.Updates = append(b.Updates, Update{Statistics: next, Timestamp: timestamp})
 	result := &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: int64(timestamp), Timestamp: uint64(timestamp)}
-	if next.Table.DocumentCount == 0 {
+	if next.Table.BuiltDocumentCount == 0 {
 		return result, b.batch.Delete(key, nil)
 	}
 	return result, setMessage(b.batch, key, next.Table)
