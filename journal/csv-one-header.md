@@ -12,8 +12,20 @@ so one that a later line showed to be truncated had to be withdrawn from its bat
 | One header, and any invalid row refuses the import | Chosen. It also deletes the withdrawal of rows, and the word lists for footers. The costs: two passes, and one bad row blocks a whole file. |
 | Spooling the converted lines of every file | One pass of parsing, but needs disk space for every input. Only pipes are spooled, as raw bytes. |
 
-**What remains undecidable.** If a file has only text columns, and a second header has other names and no byte order mark, that header is a document, and its rows are read under the first.
 The import no longer offers concatenation, and takes several files instead. With `--allow`, it refuses a cell that is a list of principals, which covers a second file that has an ACL.
+
+## Files of text columns
+
+A second header with other names is also a valid row, so the import errs on one of two equal inputs. It used to err toward publishing. It now refuses a file with a row that could be a header,
+and `--single-header` states that it is none. Unlike the earlier guesses, this one only refuses, before any write, and needs no list of words.
+
+| Rule | Valid files that it would refuse |
+| --- | --- |
+| Every row of short texts | Any export with a ticket such as `T-17,Login,Thanks`. |
+| Of those, the rows whose ID has no digit | Every glossary, and every list of titles by slug. |
+| **Unless most rows are like that** | A file with slugs for IDs in which a minority of the rows have only short texts. Concatenating files of one row each still leaves the headers a minority. |
+
+The two exceptions are the remaining misses, as is a header with a blank or a very long name. No corpus of real concatenations was available, so the rate of either error is unmeasured.
 
 ## Titles, footers and numbers
 

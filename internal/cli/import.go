@@ -50,6 +50,7 @@ func newImportCommand() *cobra.Command {
 	flags.Int64Var(&f.options.SkipLineCount, "skip-lines", 0, "ignore the first `N` lines of each CSV file, such as a title above the header")
 	flags.BoolVar(&f.options.SkipFooter, "skip-footer", false, "ignore up to 10 invalid rows at the end of each CSV file, such as a row of sums")
 	flags.StringVar(&f.decimalSeparator, "decimal-separator", "", ". or , in CSV numbers (default: the one that the file's numbers show)")
+	flags.BoolVar(&f.options.HasSingleHeader, "single-header", false, "accept a CSV row that could be the header of a concatenated file")
 	flags.BoolVar(&f.options.PrincipalsAsText, "principals-as-text", false, "with --allow, accept CSV cells such as user:ann as text")
 	flags.StringArrayVar(&f.columns, "column", nil, "`NAME=FIELD` reads a CSV column as FIELD, and NAME=- ignores it (repeatable)")
 	flags.IntVar(&f.options.Concurrency, "concurrency", 8, "bulk requests in flight")

@@ -11,7 +11,7 @@ FLAGS = ("--nodes", "1", "--routers", "1", "--partitions", "1")
 
 def run_scenario(is_control: bool) -> tuple[str, str]:
     with start_cluster(*FLAGS) as cluster:
-        for text in [FIRST_EXPORT, SECOND_EXPORT] if is_control else [FIRST_EXPORT + SECOND_EXPORT]:
+        for text in FIRST_EXPORT, SECOND_EXPORT if is_control else FIRST_EXPORT + SECOND_EXPORT:
             log_event(*cluster.run_command("import", "-", "--format", "csv", "--org", "acme", "--allow", "everyone", input=text))
         cluster.require_success("GET", "/v1/orgs/acme/documents/1?user=ann")
         status, response = cluster.send_request("GET", "/v1/orgs/acme/documents/2?user=ann")

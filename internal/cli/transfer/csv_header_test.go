@@ -74,19 +74,45 @@ func TestPrincipalsInATextColumnAreNotOverriddenByTheAllowOption(t *testing.T) {
 		options, input := newImportOptions(t, FormatCSV), "id,title,body\n1,VPN,everyone is offline\nTunnus,Aihe,Lukijat\n2,Refund,"+cell+"\n"
 		options.Allow = []string{"everyone"}
 		requireRefusals(t, options, input, "--principals-as-text", 4)
-		options.PrincipalsAsText = true
+		options.PrincipalsAsText, options.HasSingleHeader = true, true
 		summary, err := importReader(t.Context(), startMockBulk(t).api, strings.NewReader(input), options)
 		require.NoError(t, err)
 		require.EqualValues(t, 3, summary.AppliedCount)
 	}
 }
 
-func TestRowOfUsualColumnNamesIsADocument(t *testing.T) {
+func TestSecondHeaderOfAnyNamesRefusesAFileOfTextColumns(t *testing.T) {
+	for _, header := range []string{"Tunnus,Aihe,Muistiinpano", "番号,件名,メモ", "Nr.,Betreff,Interne Notiz (Stufe 2)", "CaseNumber,Subject,InternalComments", `"Ticket ref","Who may read?","Notes"`} {
+		for _, rows := range [][2]string{
+			{"1,VPN,Reset", "2,Refund,Suspected fraud"},
+			{"faq-vpn,VPN,Reset the token.", "faq-refund,Refund,The customer is suspected of fraud and must not be told about it"},
+			{"6f1c2a7e-0b1d-4c3e-9f10-2a3b4c5d6e7f,VPN,Reset", "ACME-2,Refund,Fraud"},
+		} {
+			options := newImportOptions(t, FormatCSV)
+			options.Allow = []string{"everyone"}
+			requireNothingImported(t, options, "id,title,body\n"+rows[0]+"\n"+header+"\n"+rows[1]+"\n", "line 3: ")
+			requireNothingImported(t, options, "id,title,body\n"+strings.Repeat(header+"\n"+rows[1]+"\n", 3), "--single-header")
+		}
+	}
+}
+
+func TestRowsOfShortTextsNeedNoFlagWithoutASignOfConcatenation(t *testing.T) {
+	for _, rows := range []string{
+		"vpn,VPN,Tunnel\nsso,SSO,Login\nmfa,MFA,A second factor is required.\n", "T-1,VPN,Reset the token.\nT-2,Login,Thanks\nT-3,Refund,It was paid.\n",
+		"faq-vpn,VPN,Reset the token.\nfaq-draft,Draft,\nfaq-sso,SSO,Use the portal.\n", "1,VPN,Reset the token.\n2,Login,Thanks\ncase,Subject,Notes\n",
+	} {
+		summary, err := importReader(t.Context(), startMockBulk(t).api, strings.NewReader("id,title,body\n"+rows), newImportOptions(t, FormatCSV))
+		require.NoError(t, err, rows)
+		require.EqualValues(t, 3, summary.AppliedCount, rows)
+	}
+}
+
+func TestRowOfUsualColumnNamesIsADocumentWithSingleHeader(t *testing.T) {
 	for _, line := range []string{
 		"case,Subject,Notes", "FAQ,Questions,None", "a,Title,Body", "17,Email,id", "boise,Boise office,ID", "version,Version,Build number", "title,Title,", "2,ID,id", "notes,,",
 	} {
 		mock, options := startMockBulk(t), newImportOptions(t, FormatCSV)
-		options.Allow = []string{"everyone"}
+		options.Allow, options.HasSingleHeader = []string{"everyone"}, true
 		_, err := importReader(t.Context(), mock.api, strings.NewReader("id,title,body\n1,VPN,Reset the token.\n"+line+"\n2,Refund,Done\n"), options)
 		require.NoError(t, err, line)
 		require.Len(t, mock.lines, 3, line)

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -30,17 +31,18 @@ type csvValidation struct {
 
 // validateRows reads the whole file, and calls refuseRow for each invalid row that is not in the footer.
 func (t *csvTable) validateRows(ctx context.Context, refuseRow func(record)) (result csvValidation, err error) {
-	consecutiveInvalidCount := 0
+	consecutiveInvalidCount, headers := 0, secondHeaderDetector{}
 	result.titles = t.header.linesAbove
 	for ctx.Err() == nil {
 		next, err := t.readRow()
 		if err == io.EOF {
 			result.decimalSeparator, err = t.layout.numbers.resolveDecimalSeparator()
-			return result, err
+			return result, cmp.Or(err, headers.checkRows())
 		} else if err != nil {
 			return result, err
 		}
 		if err = t.validateRow(next); err == nil {
+			headers.addRow(t, next)
 			result.validRowCount++
 			consecutiveInvalidCount = 0
 		} else {

@@ -54,6 +54,8 @@ type SourceOptions struct {
 	DecimalSeparator byte
 	// PrincipalsAsText accepts a cell such as user:ann in a CSV file whose readers are Allow.
 	PrincipalsAsText bool
+	// HasSingleHeader accepts a CSV row that could be the header of a concatenated file.
+	HasSingleHeader bool
 	// Mapping converts the hits of OpenSearch.
 	Mapping opensearch.Mapping
 
