@@ -41,45 +41,56 @@ func writeExpansionTickets(f *fixture, org string, now time.Time) {
 }
 
 func TestExpandedQueriesAgreeInWholeAndSplitOrganizations(t *testing.T) {
-	f := startParallelFixture(t, localcluster.Config{PartitionCount: 5, SplitOrgs: map[string]int{"split": 4}})
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 2})
 	require.NoError(t, discardResult(f.api.CreateGeneration(f.ctx, client.CreateGenerationRequest{Name: newGeneration, Scheme: json.RawMessage(recencySchemeJSON)})))
 	orgs, now := []string{"whole", "split"}, time.Now()
 	for _, org := range orgs {
 		writeExpansionTickets(f, org, now)
 	}
 	f.waitUntilNewGenerationIsReady()
+	// Each organization has its own noise, so scores are compared with those before the split.
+	hitsByQuery := map[string][]client.Hit{}
 	checkQuery := func(query, expectedCorrection string, expectedIDs ...string) []client.Hit {
 		t.Helper()
 		request := client.SearchRequest{Query: query, Typos: client.TyposAuto, Passages: 2, Limit: 3, Generation: newGeneration}
 		whole, split := searchUntilFresh(f, orgs[0], request), searchUntilFresh(f, orgs[1], request)
-		require.Equal(t, whole.Hits, split.Hits, query)
-		var ids []string
-		for _, hit := range whole.Hits {
-			ids = append(ids, hit.ID)
+		if expected, isKnown := hitsByQuery[query]; isKnown {
+			require.Equal(t, expected, split.Hits, query)
 		}
-		require.Equal(t, expectedIDs, ids, query)
+		hitsByQuery[query] = split.Hits
+		for _, response := range []*client.SearchResponse{whole, split} {
+			var ids []string
+			for _, hit := range response.Hits {
+				ids = append(ids, hit.ID)
+			}
+			require.Equal(t, expectedIDs, ids, query)
+		}
 		require.Equal(t, [2]string{expectedCorrection, expectedCorrection}, [2]string{whole.CorrectedQuery, split.CorrectedQuery})
 		if request.Typos = ""; expectedCorrection == "" {
-			require.Equal(t, whole.Hits, searchUntilFresh(f, orgs[1], request).Hits, query)
+			require.Equal(t, split.Hits, searchUntilFresh(f, orgs[1], request).Hits, query)
 		}
-		return whole.Hits
+		return split.Hits
 	}
-	passages := checkQuery("signatrue", "signature", "s0", "s1", "s10")[0].Passages
-	require.Equal(t, []client.Passage{{Text: "The signature is invalid.", Start: 8, End: 33, Score: passages[0].Score}}, passages)
-	checkQuery("layofs", "")
-	checkQuery("sso", "", "mention")
-	checkQuery("sso fials", "sso fails", "mention")
-	checkQuery("autogrpah", "autograph", "z", "s0", "s1")
-	checkQuery("autogrpah OR mergre -updated:*", "autograph OR merger -updated:*", "note", "z", "s0")
-	checkQuery("-Kq3", "", "-Kq3")
-	checkQuery("printer", "", "recent", "older", "48213")
-	checkQuery("pritner status:open", "printer status:open", "48213")
-	checkQuery("printer -status:open", "", "recent", "older")
-	checkQuery("updated>now-7d", "", "recent")
-	checkQuery("#48213", "", "48213", "mention")
-	checkQuery("s11", "", "s11")
-	checkQuery("private1", "")
-	checkQuery("mergre", "merger", "note")
+	for _, partitionCount := range []int{1, 4} {
+		f.newOrganization("split").splitInto(partitionCount)
+		passages := checkQuery("signatrue", "signature", "s0", "s1", "s10")[0].Passages
+		require.Equal(t, []client.Passage{{Text: "The signature is invalid.", Start: 8, End: 33, Score: passages[0].Score}}, passages)
+		checkQuery("layofs", "")
+		checkQuery("sso", "", "mention")
+		checkQuery("sso fials", "sso fails", "mention")
+		checkQuery("autogrpah", "autograph", "z", "s0", "s1")
+		checkQuery("autogrpah OR mergre -updated:*", "autograph OR merger -updated:*", "note", "z", "s0")
+		checkQuery("-Kq3", "", "-Kq3")
+		checkQuery("printer", "", "recent", "older", "48213")
+		checkQuery("pritner status:open", "printer status:open", "48213")
+		checkQuery("printer -status:open", "", "recent", "older")
+		checkQuery("updated>now-7d", "", "recent")
+		checkQuery("#48213", "", "48213", "mention")
+		checkQuery("s11", "", "s11")
+		checkQuery("private1", "")
+		checkQuery("mergre", "merger", "note")
+	}
+	clear(hitsByQuery)
 	output := f.runClientCommand(0, "", "search", "fials", "--typos", "auto", "--passages", "1", "--org", "split", "--user", readerUser)
 	require.Regexp(t, `(?s)mention +0-41 +\S+ +Duplicate of 48213. Single sign on fails.\n.*Corrected query +fails\n`, output)
 	require.Regexp(t, `older +\S+`, f.runClientCommand(0, "", "similar", "recent", "--org", "split", "--user", readerUser))
