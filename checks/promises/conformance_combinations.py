@@ -12,9 +12,9 @@ from pathlib import Path
 from cluster import Cluster, Process, wait_until
 from conformance import PUBLIC_ACL, Session
 from conformance_generations import cut_over, wait_until_ready
-from conformance_search import expect_ranking, load_scored_documents, read_remaining_pages
+from conformance_search import compute_scores, expect_ranking, load_scored_documents, read_remaining_pages
 from http_client import Client, Json
-from reference_search import SECOND_SCHEME, Query
+from reference_search import SECOND_SCHEME
 
 CLUSTER_FLAGS = ["--partitions", "2", "--split-org", "repaired=3", "--split-org", "erased=2"]
 STUCK_VERSION = 1767225600000
@@ -46,11 +46,12 @@ def export_backup(session: Session, name: str, previous_path: Path | None = None
 def check_cursor_across_switches_and_restarts(session: Session) -> None:
     """A cursor of g2 keeps its scores through a rollback, a split, a repair that revokes, and a crash of all nodes."""
     request: Json = {"query": "vpn tokens printer", "operator": "or", "limit": 3}
-    scores = Query("g2", request).compute_scores(load_scored_documents(session, "paged"))
-    revoked_id = min(scores, key=scores.__getitem__)
-    session.expect_response("PUT", f"/v1/orgs/paged/documents/{revoked_id}/acl", PUBLIC_ACL | {"version": STUCK_VERSION})
+    documents = load_scored_documents(session, "paged")
     session.expect_response("POST", "/v1/generations", {"name": "g2", "scheme": SECOND_SCHEME}, 201)
     wait_until_ready(session, "g2")
+    scores = compute_scores(session, "paged", "g2", request, documents)
+    revoked_id = min(scores, key=scores.__getitem__)
+    session.expect_response("PUT", f"/v1/orgs/paged/documents/{revoked_id}/acl", PUBLIC_ACL | {"version": STUCK_VERSION})
     cut_over(session, "g2")
     page = session.search_documents("paged", **request)
     session.expect_response("POST", "/v1/rollback", {"from": "g2"})

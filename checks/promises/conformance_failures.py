@@ -11,7 +11,7 @@ from pathlib import Path
 from cluster import wait_until
 from conformance import PUBLIC_ACL, Session
 from conformance_generations import cut_over, wait_until_ready
-from conformance_search import expect_estimates, expect_ranking, read_remaining_pages
+from conformance_search import expect_ranking, read_remaining_pages, score_profiled_page
 from http_client import Json
 from reference_search import SECOND_SCHEME, Query
 from workload import WORDS
@@ -93,15 +93,9 @@ def check_interrupted_build(session: Session) -> None:
     request: Json = {"query": "vpn tokens", "limit": 100, "filter": {"sample": 0}, "snippets": False}
     for generation in ("g1", "g3"):
         query = Query(generation, request)
-        counted = query.count_statistics(documents)
         for _ in range(3):
             page = session.search_documents("large", **request, generation=generation, profile=True)
-            # After the splits, the first partition may be too small for the table of g3.
-            table = page.get("profile", {}).get("statistics")
-            statistics = query.read_table(table) if table else counted
-            for estimated, exact in zip(statistics, counted):
-                expect_estimates(session, estimated, exact)
-            scores = query.compute_scores(documents, statistics=statistics)
+            scores = score_profiled_page(session, query, page, documents)
             expect_ranking(session, read_remaining_pages(session, "large", request, page), scores)
     wait_until("gate of g3", lambda: session.send_request("POST", "/v1/generations/g3/verify").body.get("passed"))
 

@@ -5,9 +5,9 @@ import subprocess
 
 from cluster import wait_until
 from conformance import Session
-from conformance_search import expect_ranking, load_scored_documents, read_remaining_pages
+from conformance_search import compute_scores, expect_ranking, load_scored_documents, read_remaining_pages
 from http_client import Json
-from reference_search import SECOND_SCHEME, Query
+from reference_search import SECOND_SCHEME
 
 
 def wait_until_ready(session: Session, name: str) -> None:
@@ -57,7 +57,7 @@ def check_generations(session: Session) -> None:
     second_page = session.search_documents("route", **request)
     for generation, page in [("g1", first_page), ("g2", second_page)]:
         expect_ranking(session, read_remaining_pages(session, "route", request, page),
-                       Query(generation, request).compute_scores(documents))
+                       compute_scores(session, "route", generation, request, documents))
     for name in ("g1", "g2"):
         expect("POST", f"/v1/generations/{name}/pause", None, 409, code="generation_in_use")
         expect("DELETE", f"/v1/generations/{name}", None, 409, code="generation_in_use")

@@ -4,7 +4,7 @@ import math
 
 from conformance import PUBLIC_ACL, Session
 from http_client import Json
-from reference_search import FieldStatistics, Query
+from reference_search import Query
 from workload import make_content
 
 
@@ -73,19 +73,23 @@ def expect_ranking(session: Session, hits: list[Json], scores: dict[str, float])
         hit["score"], scores.get(hit["id"], -1), rel_tol=1e-4)], [])
 
 
-def expect_estimates(session: Session, estimated: FieldStatistics, exact: FieldStatistics) -> None:
-    """A table of statistics must be near the mean length, and near each term's share of the fields."""
-    session.expect_equal("terms of the table", sorted(estimated.frequencies), sorted(exact.frequencies))
-    session.expect_equal("the table has the mean length", math.isclose(estimated.average_length, exact.average_length, rel_tol=0.1), True)
-    session.expect_equal("terms with a wrong share in the table", [term for term, count in exact.frequencies.items() if not math.isclose(
-        estimated.frequencies.get(term, 0) / estimated.field_count, count / exact.field_count, rel_tol=0.2, abs_tol=0.002)], [])
+def compute_scores(session: Session, org: str, generation: str, request: Json, documents: dict[str, Json]) -> dict[str, float]:
+    """Scores with the statistics that generation reports now, which must be those of documents."""
+    query = Query(generation, request)
+    return score_profiled_page(session, query, session.search_documents(org, **request, generation=generation, profile=True), documents)
+
+
+def score_profiled_page(session: Session, query: Query, page: Json, documents: dict[str, Json]) -> dict[str, float]:
+    statistics = page["profile"]["statistics"]
+    session.expect_equal(f"the documents have the statistics {statistics}", query.accepts_statistics(statistics, documents), True)
+    return query.compute_scores(documents, statistics)
 
 
 def check_cursors(session: Session) -> None:
     """Changes the statistics, the permissions and the partitioning after the first page."""
     request: Json = {"query": "vpn token printer", "operator": "or", "limit": 3}
     for org in ("paged", "split-paged"):
-        scores = Query("g1", request).compute_scores(load_scored_documents(session, org))
+        scores = compute_scores(session, org, "g1", request, load_scored_documents(session, org))
         session.expect_equal("default limit", len(session.search_documents(org, "vpn")["hits"]), 10)
         page = session.search_documents(org, **request)
         revoked_id, deleted_id = sorted(scores, key=scores.__getitem__)[:2]

@@ -1,6 +1,7 @@
 """Proves that the checker can fail: each edit of a passing record must violate its promise."""
 
 import copy
+import math
 from collections.abc import Callable
 
 from http_client import Json
@@ -8,8 +9,11 @@ from page_checker import PageChecker
 from verdict import Verdict
 
 CONTENT: Json = {"title": "VPN", "body": "resetting tokens", "attributes": {"status": "open"}}
-# ln((N + 1) / (df + 1)) = 0 and tf = length = 1, so the score of the query "vpn" in g1 is 1.
-HIT: Json = {"id": "d", "version": 2, "score": 1.0, "title": "VPN", "snippet": "resetting tokens", "highlights": []}
+# Those of the query "vpn" in a few documents, and its score in g1 if tf = length = 1.
+PROFILE: Json = {"statistics": {"document_count": 7, "average_title_length": 6, "average_chunk_length": 96, "terms": [{"term": "vpn", "document_count": 2}]}}
+EXACT_PROFILE: Json = {"statistics": PROFILE["statistics"] | {"document_count": 1, "terms": [{"term": "vpn", "document_count": 1}]}}
+SCORE = 1 + math.log((7 + 1) / (2 + 1))
+HIT: Json = {"id": "d", "version": 2, "score": SCORE, "title": "VPN", "snippet": "resetting tokens", "highlights": []}
 Record = dict[str, Json]
 
 
@@ -29,7 +33,7 @@ def make_record() -> Record:
 
     def make_search(hits: list[Json], generation: str = "g1") -> tuple[str, Json, int, Json]:
         return "search", {"org": "o", "query": "vpn", "user": "u", "limit": 10}, 200, {
-            "generation": generation, "stale": False, "hits": hits}
+            "generation": generation, "stale": False, "hits": hits, "profile": PROFILE}
 
     steps = {
         "gate": ("gate", {}, 409, {"code": "gate_failed"}),
@@ -63,14 +67,14 @@ def make_record() -> Record:
 
 
 def make_hits(*document_ids: str) -> list[Json]:
-    return [{"id": document_id, "version": 1, "score": 0.5**0.5 if document_id == "long" else 1.0} for document_id in document_ids]
+    return [{"id": document_id, "version": 1, "score": SCORE * (0.5**0.5 if document_id == "long" else 1.0)} for document_id in document_ids]
 
 
 def make_page_record() -> Record:
     """Returns a record of the profile fanout that keeps every promise. Three of its hits have equal scores."""
     def make_page(sequence_id: int, request: Json, hits: list[Json], **fields: object) -> tuple[str, Json, int, Json]:
         return "page", {"org": "p", "query": "vpn", "operator": "and", "user": "u", "limit": 2, "sequence_id": sequence_id, **request}, 200, {
-            "generation": "g1", "stale": False, "hits": hits, **fields}
+            "generation": "g1", "stale": False, "hits": hits, "profile": PROFILE, **fields}
 
     puts = {name: {"op": "put", "org": "p", "id": name, "version": 1, "body": "vpn key" if name == "long" else "vpn",
                    "attributes": {"updated": index}, "acl": {"version": 1, "allow": [] if name == "hidden" else ["everyone"]}}
@@ -127,7 +131,8 @@ EDITS: list[tuple[str, Callable[[Record], None]]] = [
     # The refused put has no ACL, and no grant follows it in its request.
     ("no lost write", lambda record: record["get"].update(status=404, request=record["get"]["request"] | {"user": "u"})),
     ("fresh answer is complete", edit_response("search", hits=[])),
-    ("scores and top hits", edit_response("search", hits=[HIT | {"score": 1.0002}])),
+    ("scores and top hits", edit_response("search", hits=[HIT | {"score": 1.0002 * SCORE}])),
+    ("scores and top hits", edit_response("search", profile=EXACT_PROFILE, hits=[HIT | {"score": 1.0}])),
     ("hit matches in the named generation", lambda record: record["search"]["request"].update(query="token")),
     ("content belongs to its version", edit_response("search", hits=[HIT | {"snippet": "printer"}])),
     ("highlights mark query terms", edit_response("search", hits=[HIT | {"highlights": [[0, 9]]}])),
@@ -150,7 +155,8 @@ PAGE_EDITS: list[tuple[str, Callable[[Record], None]]] = [
     ("p: fresh page is exact", edit_response("page 1", hits=make_hits("a", "c"))),
     ("p: fresh page is exact", edit_response("page 2", hits=make_hits("b", "c"))),
     ("p: fresh page is exact", edit_response("page 2", hits=make_hits("c"))),
-    ("p: fresh page is exact", lambda record: record["page 2"]["response"]["hits"][1].update(score=0.71)),
+    ("p: fresh page is exact", lambda record: record["page 2"]["response"]["hits"][1].update(score=0.71 * SCORE)),
+    ("p: statistics", edit_response("page 1", profile=EXACT_PROFILE)),
     ("p: fresh page is exact", edit_response("sorted page", hits=make_hits("a"))),
     ("p: fresh page is exact", edit_response("probe", hits=[])),
     ("p: only the last page lacks a cursor", edit_response("page 1", next_cursor=None)),

@@ -37,7 +37,7 @@ class PageChecker(RecordChecker):
     def __init__(self, events: list[Json]) -> None:
         super().__init__(events)
         self.sequences: dict[int, Sequence] = {}
-        self.score_cache: dict[tuple[str, ...], dict[str, float]] = {}
+        self.score_cache: dict[str, tuple[dict[str, float], bool]] = {}
         self.answer_cache: dict[str, Answer] = {}
         self.readable_cache: dict[tuple[str, str], set[str]] = {}
 
@@ -49,12 +49,18 @@ class PageChecker(RecordChecker):
     def get_first_content(self, org: str, document_id: str) -> Json:
         return self.model.registers["content", org, document_id].values[FIRST_RANK] or {}
 
-    def compute_scores(self, generation: str, request: Json) -> dict[str, float]:
-        org, query, operator = request["org"], request["query"], request["operator"]
-        if (key := (org, generation, query, operator)) not in self.score_cache:
-            self.score_cache[key] = Query(generation, {"query": query, "operator": operator}).compute_scores(
-                {document_id: self.get_first_content(org, document_id) for document_id in self.model.document_ids[org]})
-        return self.score_cache[key]
+    def compute_scores(self, event: Json) -> dict[str, float]:
+        """Uses the statistics that the response reports, which must be those of the documents unless it is stale."""
+        request, response = event["request"], event["response"]
+        org, query = request["org"], Query(response["generation"], {name: request[name] for name in ("query", "operator")})
+        statistics = response["profile"]["statistics"]
+        if (key := repr([org, query.generation, query.request, statistics])) not in self.score_cache:
+            documents = {document_id: self.get_first_content(org, document_id) for document_id in self.model.document_ids[org]}
+            self.score_cache[key] = query.compute_scores(documents, statistics), query.accepts_statistics(statistics, documents)
+        scores, is_accepted = self.score_cache[key]
+        if "cursor" not in request and not response["stale"]:
+            self.verdict.add_check(f"{org}: statistics", is_accepted, statistics, event)
+        return scores
 
     def list_readable_ids(self, event: Json) -> set[str]:
         org, user, interval = event["request"]["org"], event["request"]["user"], (event["start"], event["end"])
@@ -68,10 +74,10 @@ class PageChecker(RecordChecker):
         request, generation = event["request"], event["response"]["generation"]
         if "expected_ids" in request:
             return Answer(request["expected_ids"])
-        key = repr([generation, *map(request.get, ("org", "query", "operator", "user", "filter", "sort"))])
+        scores = self.compute_scores(event)
+        key = repr([generation, event["response"]["profile"]["statistics"], *map(request.get, ("org", "query", "operator", "user", "filter", "sort"))])
         if key in self.answer_cache:
             return self.answer_cache[key]
-        scores = self.compute_scores(generation, request)
         contents = {document_id: self.get_first_content(request["org"], document_id)
                     for document_id in sorted(scores.keys() & self.list_readable_ids(event))}
         ids = [document_id for document_id, content in contents.items()

@@ -271,15 +271,15 @@ class RecordChecker:
         state_count = math.prod(map(len, contents.values()))
         if not hits or not 1 <= state_count <= MAX_CONTENT_STATES:
             return
-        # The hits are scored as the versions that they name, with the statistics of any possible state.
+        # The hits are scored as the versions that they name, with the reported statistics, which must be those of a possible state.
         scored = {document_id: contents[document_id][0] for document_id in omitted if len(contents[document_id]) == 1}
         scored |= {document_id: self.model.registers["content", org, document_id].values.get((hit["version"], False))
                    for document_id, hit in hits.items()}
         lowest_score = min(hit["score"] for hit in hits.values())
-        for state in itertools.product(*contents.values()):
-            scores = query.compute_scores({key: value for key, value in zip(contents, state) if value},
-                                          {key: value for key, value in scored.items() if value})
-            is_equal = all(math.isclose(hit["score"], scores.get(key, -1), rel_tol=SCORE_TOLERANCE) for key, hit in hits.items())
-            if is_valid := is_equal and all(scores.get(key, 0) <= lowest_score * (1 + SCORE_TOLERANCE) for key in omitted):
-                break
+        statistics = event["response"]["profile"]["statistics"]
+        scores = query.compute_scores({key: value for key, value in scored.items() if value}, statistics)
+        is_valid = (all(math.isclose(hit["score"], scores.get(key, -1), rel_tol=SCORE_TOLERANCE) for key, hit in hits.items())
+                    and all(scores.get(key, 0) <= lowest_score * (1 + SCORE_TOLERANCE) for key in omitted)
+                    and any(query.accepts_statistics(statistics, {key: value for key, value in zip(contents, state) if value})
+                            for state in itertools.product(*contents.values())))
         self.verdict.add_check("scores and top hits" + (" during edits" if state_count > 1 else ""), is_valid, scores, event)

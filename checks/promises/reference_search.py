@@ -101,39 +101,64 @@ class Query:
         return any(results) and all(is_match for group, is_match in zip(self.groups, results)
                                     if requires_all or (len(group) == 1 and group[0].is_phrase))
 
-    def count_statistics(self, documents: dict[str, Json]) -> "tuple[FieldStatistics, FieldStatistics]":
-        """Returns those of the titles and of the chunks."""
+    def accepts_statistics(self, statistics: Json, documents: dict[str, Json]) -> bool:
+        """Returns whether some secret offsets give documents the field statistics of a search's profile."""
         titles = [analyze_text(self.generation, item["title"]) for item in documents.values()]
         chunks = [chunk for item in documents.values() for chunk in cut_chunks(self.generation, item["body"])]
-        return FieldStatistics(self, titles), FieldStatistics(self, chunks)
+        bodies = [analyze_text(self.generation, item["body"]) for item in documents.values()]
+        counts = {term: sum(term in title or term in body for title, body in zip(titles, bodies)) for term in self.scored_terms}
+        lengths = [max(1, sum(map(len, fields)) / max(1, len(fields))) for fields in (titles, chunks)]
+        accepts_counts = accepts_table if "table_id" in statistics else accepts_noise
+        return ({term["term"] for term in statistics["terms"]} == self.scored_terms
+                and accepts_counts(statistics, len(documents), lengths, counts))
 
-    def read_table(self, table: Json) -> "tuple[FieldStatistics, FieldStatistics]":
-        """Is count_statistics for the field statistics of a search's profile."""
-        titles, chunks = self.count_statistics({})
-        for field, name, count in ((titles, "title", table["document_count"]), (chunks, "chunk", table["chunk_count"])):
-            field.field_count, field.average_length = count, table[f"{name}_token_count"] / count
-            field.frequencies = {term["term"]: term[f"{name}_count"] for term in table["terms"]}
-        return titles, chunks
-
-    def compute_scores(self, documents: dict[str, Json], scored: dict[str, Json] | None = None,
-                       statistics: "tuple[FieldStatistics, FieldStatistics] | None" = None) -> dict[str, float]:
-        """Scores the matches in scored (by default documents) with statistics (by default those of documents)."""
-        titles, chunks = statistics or self.count_statistics(documents)
+    def compute_scores(self, documents: dict[str, Json], statistics: Json) -> dict[str, float]:
+        """Scores the matches in documents with the field statistics of a search's profile."""
+        titles, chunks = (FieldStatistics(self, statistics, name) for name in ("title", "chunk"))
         title_boost = 1 if self.generation == "g1" else 2
-        # The key makes max return NaN if any chunk has it.
         return {document_id: title_boost * titles.sum_weights(analyze_text(self.generation, content["title"]))
-                + max(map(chunks.sum_weights, cut_chunks(self.generation, content["body"])), default=0,
-                      key=lambda weight: (math.isnan(weight), weight))
-                for document_id, content in (scored or documents).items() if self.matches_document(content)}
+                + max(map(chunks.sum_weights, cut_chunks(self.generation, content["body"])), default=0)
+                for document_id, content in documents.items() if self.matches_document(content)}
+
+
+def round_to_step(value: float) -> float:
+    """Returns the middle of the interval between 1, 1.5, 2, 3, 4, 6 and so on that has value."""
+    fraction, exponent = math.frexp(max(value, 1))
+    return math.ldexp(0.625 if fraction < 0.75 else 0.875, exponent)
+
+
+def accepts_noise(statistics: Json, document_count: int, lengths: list[float], counts: dict[str, int]) -> bool:
+    def list_frequencies(term: str, total: int) -> set[int]:
+        offset_range = 8 * 2 ** sum(total >= step for step in (1024, 4096, 16384))
+        rare = offset_range // (4 if len(term.encode()) <= 4 else 8)
+        sums = range(counts[term] - offset_range // 2, counts[term] + offset_range // 2)
+        return {int(round_to_step(min(total, value if value >= 2 + offset_range // 2 else rare))) for value in sums}
+
+    return any(int(round_to_step(max(total, 6))) == statistics["document_count"]
+               and all(abs(statistics[f"average_{name}_length"] - expected) < 1 / statistics["document_count"]
+                       for name, expected in zip(("title", "chunk"), map(round_to_step, lengths) if total >= 6 else (6, 96)))
+               and all(term["document_count"] in list_frequencies(term["term"], max(total, 6)) for term in statistics["terms"])
+               for total in range(document_count - 4, document_count + 4))
+
+
+def accepts_table(statistics: Json, document_count: int, lengths: list[float], counts: dict[str, int]) -> bool:
+    """Before their rounding, a table's mean lengths must be within 10%, and each term's share of the documents within 20%."""
+    def is_near(reported: float, expected: float, share: float, margin: float = 0) -> bool:
+        return round_to_step(expected * (1 - share) - margin) - 0.5 <= reported <= round_to_step(expected * (1 + share) + margin)
+
+    # The organization may have had half or twice as many documents when the table was built.
+    scales = [2 ** (step / 16) for step in range(-16, 17)]
+    return (all(is_near(statistics[f"average_{name}_length"], length, 0.1) for name, length in zip(("title", "chunk"), lengths))
+            and any(is_near(statistics["document_count"], scale * document_count, 0)
+                    and all(is_near(term["document_count"], scale * counts[term["term"]], 0.2, 0.005 * document_count) for term in statistics["terms"])
+                    for scale in scales))
 
 
 class FieldStatistics:
-    def __init__(self, query: Query, fields: list[Terms]) -> None:
+    def __init__(self, query: Query, statistics: Json, field_name: str) -> None:
         self.uses_tfidf = query.generation == "g1"
-        self.field_count = len(fields)
-        # A state without terms in this field cannot explain a hit that has some, so its score equals nothing.
-        self.average_length = sum(map(len, fields)) / max(1, len(fields)) or math.nan
-        self.frequencies = {term: sum(term in terms for terms in fields) for term in query.scored_terms}
+        self.field_count, self.average_length = statistics["document_count"], statistics[f"average_{field_name}_length"]
+        self.frequencies = {term["term"]: term["document_count"] for term in statistics["terms"]}
 
     def sum_weights(self, terms: Terms) -> float:
         total = 0.0

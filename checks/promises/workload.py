@@ -176,7 +176,9 @@ class Workload:
                     client: Client | None = None, **context: object) -> Response:
         if not request.keys() & {"cursor", "generation"} and generator.random() < 0.3:
             request = request | {"generation": generator.choice(["g1", "g2"])}
-        response = (client or generator.choice(self.clients)).send_request("POST", f"/v1/orgs/{org}/search", request)
+        response = (client or generator.choice(self.clients)).send_request("POST", f"/v1/orgs/{org}/search", request | {"profile": True})
+        if "profile" in response.body:
+            response.body["profile"] = {"statistics": response.body["profile"].get("statistics")}
         return self.record_response(kind, request | {"org": org} | context, response)
 
     def read_document(self, client: Client, org: str, document_id: str, user: str | None) -> Response:
