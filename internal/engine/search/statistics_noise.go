@@ -28,8 +28,8 @@ const (
 	shortTermFlag     = 1 << 31
 )
 
-// offsetRangeSteps are numbers of sampled documents.
-var offsetRangeSteps = [...]float64{1 << 10, 1 << 12, 1 << 14}
+// offsetRangeSteps are numbers of documents.
+var offsetRangeSteps = [...]float64{1 << 10, 1 << 14}
 
 // NoiseKey decides the offsets that hide one document in the statistics of an organization.
 type NoiseKey [sha256.Size]byte
@@ -109,10 +109,15 @@ func estimateTotals(sample Statistics, scale float64, noise uint32) (Statistics,
 		titleLength = roundToStep(max(float64(sample.TitleTokenCount)/float64(sample.DocumentCount), 1))
 		chunkLength = roundToStep(max(float64(sample.ChunkTokenCount)/float64(max(sample.ChunkCount, 1)), 1))
 	}
+	// A sample already hides the documents outside it, so its range is lower by the factor scale.
+	wholeRange := e.offsetRange
 	for _, step := range offsetRangeSteps {
-		if documentCount >= step {
-			e.offsetRange *= 2
+		if documentCount*scale >= step {
+			wholeRange *= 2
 		}
+	}
+	for 2*e.offsetRange*scale <= wholeRange {
+		e.offsetRange *= 2
 	}
 	count := math.Floor(roundToStep(documentCount * scale))
 	return Statistics{
