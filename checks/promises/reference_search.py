@@ -129,7 +129,7 @@ def round_to_step(value: float) -> float:
 
 def accepts_noise(statistics: Json, document_count: int, lengths: list[float], counts: dict[str, int]) -> bool:
     def list_frequencies(term: str, total: int) -> set[int]:
-        offset_range = 8 * 2 ** sum(total >= step for step in (1024, 4096, 16384))
+        offset_range = 16 if total >= 1024 else 8
         rare = offset_range // (4 if len(term.encode()) <= 4 else 8)
         sums = range(counts[term] - offset_range // 2, counts[term] + offset_range // 2)
         return {int(round_to_step(min(total, value if value >= 2 + offset_range // 2 else rare))) for value in sums}

@@ -14,8 +14,8 @@ import (
 
 // journal/score-noise.md has the measurements behind these.
 const (
-	// The range of a term's offset is minOffsetRange, and doubles at each of offsetRangeSteps.
-	minOffsetRange = 8
+	// The range of a term's offset is minOffsetRange, and twice that from minWideRangeDocuments.
+	minOffsetRange, minWideRangeDocuments = 8, 1024
 	// A term in at most maxHiddenCount documents is rare whatever its offset is: in the user's own, and in one that they cannot read.
 	maxHiddenCount = 2
 	// offsetUnit is the resolution of an offset. The counts of a table have fractions, which a whole offset would not cover.
@@ -27,9 +27,6 @@ const (
 	maxShortTermBytes = 4
 	shortTermFlag     = 1 << 31
 )
-
-// offsetRangeSteps are numbers of documents.
-var offsetRangeSteps = [...]float64{1 << 10, 1 << 14}
 
 // NoiseKey decides the offsets that hide one document in the statistics of an organization.
 type NoiseKey [sha256.Size]byte
@@ -69,7 +66,7 @@ func (k *NoiseKey) ListNoise(q *queryplan.Plan) []uint32 {
 //
 // A user who adds documents with a term until its score changes learns the sum of its count and its offset, and no more. The offset is uniform,
 // so the sums with and without one document differ in distribution by 1/offsetRange. It never changes, or repeated probes would average it away.
-// A wider range adds only higher bits to it, so probing an organization at two sizes reveals no more than probing it at the smaller one.
+// A wider range adds only a higher bit to it, so probing an organization at two sizes reveals no more than probing it at the smaller one.
 type estimator struct {
 	// offsetRange is a power of 2.
 	offsetRange float64
@@ -109,14 +106,8 @@ func estimateTotals(sample Statistics, scale float64, noise uint32) (Statistics,
 		titleLength = roundToStep(max(float64(sample.TitleTokenCount)/float64(sample.DocumentCount), 1))
 		chunkLength = roundToStep(max(float64(sample.ChunkTokenCount)/float64(max(sample.ChunkCount, 1)), 1))
 	}
-	// A sample already hides the documents outside it, so its range is lower by the factor scale.
-	wholeRange := e.offsetRange
-	for _, step := range offsetRangeSteps {
-		if documentCount*scale >= step {
-			wholeRange *= 2
-		}
-	}
-	for 2*e.offsetRange*scale <= wholeRange {
+	// A sample of at most half the documents hides as many by omitting them.
+	if documentCount >= minWideRangeDocuments && scale < 2 {
 		e.offsetRange *= 2
 	}
 	count := math.Floor(roundToStep(documentCount * scale))

@@ -87,7 +87,7 @@ func TestPlantedDocumentsRevealOneCodeInOffsetRange(t *testing.T) {
 	for _, c := range []struct {
 		documentCount, offsetRange int
 		hasTable                   bool
-	}{{20, 8, false}, {1100, 16, false}, {5000, 32, true}, {17_000, 64, true}} {
+	}{{20, 8, false}, {1100, 16, false}, {5000, 16, true}} {
 		index, hidden := NewIndex(), reference.Document{ID: "hidden", Title: hiddenCodes[0], Body: strings.Repeat(strings.Join(hiddenCodes, " ")+"\n\n", 5)}
 		for first := 0; first < c.documentCount; first += c.documentCount / 4 {
 			if addSegment(index, scheme, first, append(repeatDocument(c.documentCount/4-1, "printer jam"), hidden)...); first > 0 {
@@ -119,7 +119,7 @@ func TestPlantedDocumentsRevealOneCodeInOffsetRange(t *testing.T) {
 			advantage = max(advantage, float64(riseCounts[1][plantedCount]-riseCounts[0][plantedCount])/(codeCount/2))
 		}
 		t.Logf("%d documents: %.1f%% of the hidden codes are revealed with certainty, and the best threshold has an advantage of %.1f%%", c.documentCount, 100*certainShare, 100*advantage)
-		require.InEpsilon(t, 1/float64(c.offsetRange), certainShare, 0.4)
+		require.InEpsilon(t, 1/float64(c.offsetRange), certainShare, 0.25)
 		require.Less(t, advantage, 1/float64(c.offsetRange)+0.03)
 	}
 }

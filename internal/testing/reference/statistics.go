@@ -20,14 +20,14 @@ func (x *Index) WithStatistics(reported *api.ScoringStatistics) *Index {
 	return &estimated
 }
 
-// OffsetSet has a bit for each of the 64 secret offsets that a term can have.
-type OffsetSet uint64
+// OffsetSet has a bit for each of the 16 secret offsets that a term can have.
+type OffsetSet uint16
 
 // FindOffsets returns the offsets with which the documents of x give each term the frequency in reported, which is from no table.
 // The key "" has those of the totals. An empty set means that a value is wrong.
 func (x *Index) FindOffsets(reported *api.ScoringStatistics) map[string]OffsetSet {
 	offsets := map[string]OffsetSet{"": 0}
-	for totalOffset := range 64 {
+	for totalOffset := range 16 {
 		documentCount, titleLength, chunkLength := len(x.documents)+totalOffset%8-4, roundToStep(x.titles.getMeanLength()), roundToStep(x.chunks.getMeanLength())
 		if documentCount < 6 {
 			documentCount, titleLength, chunkLength = 6, 6, 96
@@ -47,10 +47,10 @@ func (x *Index) FindOffsets(reported *api.ScoringStatistics) map[string]OffsetSe
 
 func (x *Index) findTermOffsets(term api.TermStatistics, documentCount int) (offsets OffsetSet) {
 	offsetRange := 8
-	for limit := 1024; limit <= min(documentCount, 16384); limit *= 4 {
-		offsetRange *= 2
+	if documentCount >= 1024 {
+		offsetRange = 16
 	}
-	for offset := range 64 {
+	for offset := range 16 {
 		frequency := x.documentCounts[term.Term] + offset%offsetRange - offsetRange/2
 		if isRare := frequency < 2+offsetRange/2; isRare && len(term.Term) <= 4 {
 			frequency = offsetRange / 4
