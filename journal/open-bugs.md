@@ -37,7 +37,6 @@ Each entry has the argument. None is a formal proof.
 | --- | --- | --- |
 | 1 | [`changed_row_returns_revoked_document`](bugs/changed_row_returns_revoked_document.md) | Outside the fault model. [Four options were rejected on paper](replication-limits.md#a-row-that-changes-without-a-record). |
 | 1 | [`earlier_export_publishes_text_before_redaction`](bugs/earlier_export_publishes_text_before_redaction.md) | Two histories give the same file. |
-| 1 | [`import_takes_unlisted_header_for_row`](bugs/import_takes_unlisted_header_for_row.md) | The bytes equal a valid file. |
 | 1 | [`k6_two_old_disks`](bugs/k6_two_old_disks.md) | The state equals that after a power loss. |
 | 1 | [`mistake_repaired_before_0_2_0_wins_again`](bugs/mistake_repaired_before_0_2_0_wins_again.md) | The mistaken version is stored nowhere, except in a few registers of 6ac343d. |
 | 1 | [`restored_disks_revive_token`](bugs/restored_disks_revive_token.md) | The state equals that after a power loss. |

@@ -62,14 +62,6 @@ The table loses at most 0.4%, also when it is outdated. A sample of 350 loses 0.
 A reference cannot recompute a sampled table, so a profiled search reports the values that it used, and the reference scores with them. The checker also requires that all answers agree on each table,
 that later pages use the first page's values, and that mean lengths and the median frequent term are within a factor of 1.5 of the true counts. A search that reports no table must equal the exact counts.
 
-## Not built: hiding one document
+## Later change
 
-A user can still learn from scores whether a word is in a document that they cannot read. Small organizations count exactly. In a table, one document with a word in four chunks passes the floor,
-and so do three planted documents and a hidden one, though only after a tenth of the corpus has changed. Apply does not check a table, so the remaining steps need no new format:
-
-1. Give every organization a table. Without one, all terms would have one frequency. A small split organization must then sample further partitions, and many tables should share a record.
-2. Count documents, and not chunks, toward the floor. `Postings.DocumentCount` is exact only from 32 occurrences on, so terms near the floor need their positions.
-3. Add one offset for each term to its count, from a secret that outlasts refreshes, and then round to coarse steps. One offset for all steps keeps planted documents from averaging it away. Round the totals too.
-4. Make every test that compares scores take them from the profile, as the history checker does.
-
-The rows above bound the floor: 8 costs up to 0.9% at 240 documents, and 16 up to 1.4%. With an offset that is uniform in 0 to 7, planting would still expose about one word in eight.
+[Noise](score-noise.md) replaced the floor of 4 occurrences, and a table now has one frequency for each term, which counts documents.

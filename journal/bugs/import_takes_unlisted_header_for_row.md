@@ -9,3 +9,5 @@
 **Fix** Open: no fix is possible. [The concatenation and a valid file have the same bytes](import_misses_header_after_uuid.md).
 
 **Test** The script, an expected failure. Its control imports the second file by itself.
+
+**Later change** A row that could be a header [refuses the file](../csv-one-header.md#files-of-text-columns). `TestSecondHeaderOfAnyNamesRefusesAFileOfTextColumns` covers it.
