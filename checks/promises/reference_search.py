@@ -121,10 +121,10 @@ class Query:
                 for document_id, content in documents.items() if self.matches_document(content)}
 
 
-def round_to_step(value: float) -> float:
-    """Returns the middle of the interval between 1, 1.5, 2, 3, 4, 6 and so on that has value."""
+def round_to_step(value: float, step_count: int = 2) -> float:
+    """Divides the range between two powers of 2 into step_count intervals, and returns the middle of the one that has value."""
     fraction, exponent = math.frexp(max(value, 1))
-    return math.ldexp(0.625 if fraction < 0.75 else 0.875, exponent)
+    return math.ldexp((math.floor(2 * step_count * fraction) + 0.5) / (2 * step_count), exponent)
 
 
 def accepts_noise(statistics: Json, document_count: int, lengths: list[float], counts: dict[str, int]) -> bool:
@@ -132,7 +132,7 @@ def accepts_noise(statistics: Json, document_count: int, lengths: list[float], c
         offset_range = 16 if total >= 1024 else 8
         rare = offset_range // (4 if len(term.encode()) <= 4 else 8)
         sums = range(counts[term] - offset_range // 2, counts[term] + offset_range // 2)
-        return {int(round_to_step(min(total, value if value >= 2 + offset_range // 2 else rare))) for value in sums}
+        return {int(min(round_to_step(total), round_to_step(value if value >= 2 + offset_range // 2 else rare, 4))) for value in sums}
 
     return any(int(round_to_step(max(total, 6))) == statistics["document_count"]
                and all(abs(statistics[f"average_{name}_length"] - expected) < 1 / statistics["document_count"]
@@ -143,14 +143,14 @@ def accepts_noise(statistics: Json, document_count: int, lengths: list[float], c
 
 def accepts_table(statistics: Json, document_count: int, lengths: list[float], counts: dict[str, int]) -> bool:
     """Before their rounding, a table's mean lengths must be within 10%, and each term's share of the documents within 20%."""
-    def is_near(reported: float, expected: float, share: float, margin: float = 0) -> bool:
-        return round_to_step(expected * (1 - share) - margin) - 0.5 <= reported <= round_to_step(expected * (1 + share) + margin)
+    def is_near(reported: float, expected: float, share: float, margin: float = 0, step_count: int = 2) -> bool:
+        return round_to_step(expected * (1 - share) - margin, step_count) - 1 < reported <= round_to_step(expected * (1 + share) + margin, step_count)
 
     # The organization may have had half or twice as many documents when the table was built.
     scales = [2 ** (step / 16) for step in range(-16, 17)]
     return (all(is_near(statistics[f"average_{name}_length"], length, 0.1) for name, length in zip(("title", "chunk"), lengths))
             and any(is_near(statistics["document_count"], scale * document_count, 0)
-                    and all(is_near(term["document_count"], scale * counts[term["term"]], 0.2, 0.005 * document_count) for term in statistics["terms"])
+                    and all(is_near(term["document_count"], scale * counts[term["term"]], 0.2, 0.005 * document_count, 4) for term in statistics["terms"])
                     for scale in scales))
 
 

@@ -20,6 +20,8 @@ const (
 	maxHiddenCount = 2
 	// offsetUnit is the resolution of an offset. The counts of a table have fractions, which a whole offset would not cover.
 	offsetUnit = 1.0 / (1 << 16)
+	// The significant bits that rounding keeps. Every document changes the totals, so their steps are coarser.
+	frequencyBits, totalBits = 3, 2
 	// The mean lengths in an organization with so few documents that one would decide them.
 	defaultTitleLength, defaultChunkLength = 6.0, 96.0
 	// In a small organization even stop words are rare. So without a table, a rare term of up to maxShortTermBytes has twice
@@ -85,12 +87,13 @@ func (e estimator) estimateFrequency(count float64, noise uint32) uint64 {
 	if isRare {
 		sum = e.offsetRange / minOffsetRange * float64(1+noise/shortTermFlag)
 	}
-	return uint64(roundToStep(sum * e.scale))
+	return uint64(roundToStep(sum*e.scale, frequencyBits))
 }
 
-// roundToStep returns the middle of the interval of the numbers that share the two highest bits of value: 10 for 8 up to 12, and 14 for 12 up to 16.
-func roundToStep(value float64) float64 {
-	const half = 1 << 50
+// roundToStep returns the middle of the interval of the numbers that share the bitCount highest bits of value. With 2, that is 10 for 8 up to 12.
+func roundToStep(value float64, bitCount int) float64 {
+	const mantissaBits = 52
+	half := uint64(1) << (mantissaBits - bitCount)
 	return math.Float64frombits(math.Float64bits(value)&^(2*half-1) | half)
 }
 
@@ -103,14 +106,14 @@ func estimateTotals(sample Statistics, scale float64, noise uint32) (Statistics,
 		documentCount = maxHiddenCount + e.offsetRange/2
 	} else {
 		// Without a minimum, the only title among empty ones would show its length.
-		titleLength = roundToStep(max(float64(sample.TitleTokenCount)/float64(sample.DocumentCount), 1))
-		chunkLength = roundToStep(max(float64(sample.ChunkTokenCount)/float64(max(sample.ChunkCount, 1)), 1))
+		titleLength = roundToStep(max(float64(sample.TitleTokenCount)/float64(sample.DocumentCount), 1), totalBits)
+		chunkLength = roundToStep(max(float64(sample.ChunkTokenCount)/float64(max(sample.ChunkCount, 1)), 1), totalBits)
 	}
 	// A sample of at most half the documents hides as many by omitting them.
 	if documentCount >= minWideRangeDocuments && scale < 2 {
 		e.offsetRange *= 2
 	}
-	count := math.Floor(roundToStep(documentCount * scale))
+	count := math.Floor(roundToStep(documentCount*scale, totalBits))
 	return Statistics{
 		DocumentCount: uint64(count), TitleTokenCount: uint64(count * titleLength), ChunkCount: uint64(count), ChunkTokenCount: uint64(count * chunkLength),
 	}, e

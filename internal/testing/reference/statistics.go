@@ -28,13 +28,13 @@ type OffsetSet uint16
 func (x *Index) FindOffsets(reported *api.ScoringStatistics) map[string]OffsetSet {
 	offsets := map[string]OffsetSet{"": 0}
 	for totalOffset := range 16 {
-		documentCount, titleLength, chunkLength := len(x.documents)+totalOffset%8-4, roundToStep(x.titles.getMeanLength()), roundToStep(x.chunks.getMeanLength())
+		documentCount, titleLength, chunkLength := len(x.documents)+totalOffset%8-4, roundToStep(x.titles.getMeanLength(), 2), roundToStep(x.chunks.getMeanLength(), 2)
 		if documentCount < 6 {
 			documentCount, titleLength, chunkLength = 6, 6, 96
 		}
 		// A total is a whole number of tokens, which can lower a mean by 1/DocumentCount.
 		lengthError := max(math.Abs(titleLength-reported.AverageTitleLength), math.Abs(chunkLength-reported.AverageChunkLength))
-		if uint64(roundToStep(float64(documentCount))) != reported.DocumentCount || lengthError >= 1/float64(reported.DocumentCount) {
+		if uint64(roundToStep(float64(documentCount), 2)) != reported.DocumentCount || lengthError >= 1/float64(reported.DocumentCount) {
 			continue
 		}
 		offsets[""] |= 1 << totalOffset
@@ -57,23 +57,21 @@ func (x *Index) findTermOffsets(term api.TermStatistics, documentCount int) (off
 		} else if isRare {
 			frequency = offsetRange / 8
 		}
-		if uint64(roundToStep(float64(min(frequency, documentCount)))) == term.DocumentCount {
+		if uint64(min(roundToStep(float64(frequency), 4), roundToStep(float64(documentCount), 2))) == term.DocumentCount {
 			offsets |= 1 << offset
 		}
 	}
 	return offsets
 }
 
-// roundToStep returns the middle of the interval between 1, 1.5, 2, 3, 4, 6 and so on that has value.
-func roundToStep(value float64) float64 {
+// roundToStep divides the range between two powers of 2 into stepCount intervals, and returns the middle of the one that has value.
+func roundToStep(value, stepCount float64) float64 {
 	power := 1.0
 	for 2*power <= value {
 		power *= 2
 	}
-	if value < 1.5*power {
-		return 1.25 * power
-	}
-	return 1.75 * power
+	step := power / stepCount
+	return (math.Floor(max(value, 1)/step) + 0.5) * step
 }
 
 // TableErrors are the factors, at least 1, by which a table misses the true values.
