@@ -50,8 +50,9 @@ func (c *checker) findChangingPeriods(org OrgIndex) intervalSet {
 func (c *checker) compareWithReference(searches []*Search, total tally) error {
 	c.checkTableAgreement(searches, total)
 	changingPeriods := map[OrgIndex]intervalSet{}
-	groups := map[editFreePeriod][]*Search{}
+	groups, firstStart := map[editFreePeriod][]*Search{}, never
 	for _, search := range searches {
+		firstStart = min(firstStart, search.Start)
 		if _, found := changingPeriods[search.Org]; !found {
 			changingPeriods[search.Org] = c.findChangingPeriods(search.Org)
 		}
@@ -72,7 +73,7 @@ func (c *checker) compareWithReference(searches []*Search, total tally) error {
 			if err != nil {
 				return err
 			}
-			counts := c.compareGroup(source, period, group, offsets)
+			counts := c.compareGroup(source, period, group, firstStart, offsets)
 			mutex.Lock()
 			defer mutex.Unlock()
 			total.mergeTally(counts)
@@ -82,7 +83,7 @@ func (c *checker) compareWithReference(searches []*Search, total tally) error {
 	return workers.Wait()
 }
 
-func (c *checker) compareGroup(source corpus.Source, period editFreePeriod, searches []*Search, offsets *knownOffsets) tally {
+func (c *checker) compareGroup(source corpus.Source, period editFreePeriod, searches []*Search, firstStart Time, offsets *knownOffsets) tally {
 	bounds := c.header.Orgs[period.org]
 	var documents []reference.Document
 	indexes, attributes := map[string]DocumentIndex{}, map[string]Attributes{}
@@ -96,7 +97,7 @@ func (c *checker) compareGroup(source corpus.Source, period editFreePeriod, sear
 	}
 	referenceIndex := reference.NewIndex(period.scheme.ResolveOrg(bounds.Name), documents)
 	counts := newTally()
-	c.checkTableEstimates(referenceIndex, searches, counts)
+	c.checkTableEstimates(referenceIndex, searches, firstStart, counts)
 	c.checkOffsets(referenceIndex, period, searches, offsets, counts)
 	for _, search := range searches {
 		user := c.resolveAccess(search.Org, search.User, search.getSpanStart(), search.End)

@@ -16,7 +16,7 @@ const (
 	minCheckedTermShare = 0.1
 	minCheckedTermCount = 5
 	maxTableError       = 1.5
-	// Until loadDriftTime, a table may still count only half of the documents that were loaded before the history.
+	// For loadDriftTime after the first search, a table may still count only half of the documents that were loaded before it.
 	loadDriftTime = 30 * time.Second
 )
 
@@ -55,15 +55,15 @@ func (c *checker) checkTableAgreement(searches []*Search, counts tally) {
 	}
 }
 
-// checkTableEstimates requires that the tables of searches are near the counts of index.
-func (c *checker) checkTableEstimates(index *reference.Index, searches []*Search, counts tally) {
+// checkTableEstimates requires that the tables of searches are near the counts of index. firstStart is that of the history's first compared search.
+func (c *checker) checkTableEstimates(index *reference.Index, searches []*Search, firstStart Time, counts tally) {
 	termErrors := map[string]float64{}
 	var last *Search
 	var totalError float64
 	for _, search := range searches {
 		if table := search.Statistics; table != nil && table.TableID != "" && max(table.DocumentCount, uint64(index.GetDocumentCount())) >= minCheckedTableDocuments {
 			measured := index.MeasureTableErrors(table, minCheckedTermShare)
-			if maps.Copy(termErrors, measured.TermShares); search.getSpanStart() < loadDriftTime {
+			if maps.Copy(termErrors, measured.TermShares); search.getSpanStart()-firstStart < loadDriftTime {
 				measured.DocumentCount /= 2
 			}
 			last, totalError = search, max(totalError, measured.DocumentCount, measured.TitleLength, measured.ChunkLength)

@@ -53,7 +53,7 @@ func TestStatisticsRules(t *testing.T) {
 	})
 	withLongChunks := changeTable(func(table *api.ScoringStatistics) { table.AverageChunkLength *= 2 })
 	doubled := changeTable(func(table *api.ScoringStatistics) {
-		table.DocumentCount *= 2
+		table.TableID, table.DocumentCount = "c", 2*documentCount
 		for i := range table.Terms {
 			table.Terms[i].DocumentCount *= 2
 		}
@@ -82,7 +82,7 @@ func TestStatisticsRules(t *testing.T) {
 		{"replicas differ in one table", RuleOneGeneration, correct, listRecords(newAnswer(refreshed, refreshed)), listRecords(newAnswer(differing, differing))},
 		{"table lacks frequent terms", RuleOneGeneration, nil, correct, listRecords(newAnswer(withoutTerms, withoutTerms))},
 		{"table has a wrong length", RuleOneGeneration, nil, correct, listRecords(newAnswer(withLongChunks, withLongChunks))},
-		{"table has twice the documents", RuleOneGeneration, nil, listRecords(newAnswer(doubled, doubled)), listRecords(delayAnswer(newAnswer(doubled, doubled)))},
+		{"table has twice the documents", RuleOneGeneration, correct, listRecords(newAnswer(doubled, doubled)), listRecords(delayAnswer(newAnswer(doubled, doubled)))},
 		{"counts have no noise", RuleOneGeneration, nil, listRecords(newAnswer(noisy, noisy)), listRecords(newAnswer(withoutNoise, withoutNoise))},
 		{"term of one document is frequent", RuleOneGeneration, nil, listRecords(newAnswer(&withOtherOffset, &withOtherOffset)), listRecords(newAnswer(&withFrequentTerm, &withFrequentTerm))},
 		{"offset changes", RuleOneGeneration, listRecords(newAnswer(noisy, noisy)), listRecords(newAnswer(noisy, noisy)), listRecords(newAnswer(&withOtherOffset, &withOtherOffset))},
