@@ -276,7 +276,7 @@ func (s *defectScript) searchUntilEveryRouterGuesses(org string) error {
 		defer router.Close()
 		if err := waitUntil(s.ctx, url+" searches in one round", func(ctx context.Context) error {
 			response, err := router.Search(ctx, org, client.SearchRequest{Query: "absentword", User: history.GetAdminName(0), Profile: true})
-			if err == nil && (response.Profile.Statistics == nil || len(response.Profile.Rounds) != 1) {
+			if err == nil && (response.Profile.Statistics.TableID == "" || len(response.Profile.Rounds) != 1) {
 				return fmt.Errorf("the profile is %+v", *response.Profile)
 			}
 			return err
