@@ -218,7 +218,7 @@ func (r *witnessRound) findVerdict(reads []*pb.PartitionTimings) witness.Verdict
 // cancelCalls counts the wait for each silent witness as its round trip.
 func (r *witnessRound) cancelCalls() {
 	for _, call := range r.calls {
-		if peer, elapsed := r.dispatcher.getPeer(call.node.ID), time.Since(call.startTime); call.pending.Cancel() && elapsed > r.delay {
+		if peer, elapsed := r.dispatcher.getPeer(call.node.ID), time.Since(call.startTime); call.pending.Abandon() && elapsed > r.delay {
 			peer.RecordDelay(elapsed)
 		}
 	}

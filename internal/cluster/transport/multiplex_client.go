@@ -53,21 +53,14 @@ type PendingCall struct {
 	cancel context.CancelFunc
 }
 
-// callStarter is a connection that can send request without a goroutine, if isStarted.
-type callStarter interface {
-	startCall(ctx context.Context, method string, request Message, awaited awaitedReply) (_ PendingCall, isStarted bool)
-}
-
 // StartCall is connection.Invoke without a wait. On a connection of DialMultiplexed it starts no goroutine, which would cost as much
-// as the call. It takes the deadline and the token check from ctx, but only Cancel or the end of the link is sure to end the call.
+// as the call. It takes the deadline and the token check from ctx, but only Abandon or the end of the link is sure to end the call.
 //
-// onEnd runs once, when response is set or the call has failed, unless Cancel prevents that. It may run before StartCall returns, or
+// onEnd runs once, when response is set or the call has failed, unless Abandon prevents that. It may run before StartCall returns, or
 // on the goroutine that reads the link, and so must not block.
 func StartCall(ctx context.Context, connection grpc.ClientConnInterface, method string, request, response Message, onEnd func(error)) PendingCall {
-	if starter, isStarter := connection.(callStarter); isStarter {
-		if pending, isStarted := starter.startCall(ctx, method, request, awaitedReply{response, onEnd}); isStarted {
-			return pending
-		}
+	if direct, isDirect := connection.(*multiplexedConnection); isDirect && request.SizeVT() <= maxMultiplexedRequestBytes {
+		return direct.sendCall(ctx, &pb.MultiplexedCall{Method: method}, request, awaitedReply{response, onEnd})
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
@@ -77,18 +70,12 @@ func StartCall(ctx context.Context, connection grpc.ClientConnInterface, method 
 	return PendingCall{cancel: cancel}
 }
 
-// Cancel ends the call and its handler. If it returns false, onEnd has run or will run soon.
-func (p PendingCall) Cancel() (isEndPrevented bool) {
+// Abandon ends the wait for the call, and sends nothing, since a short handler would end first. If it returns false, onEnd has run or will run soon.
+func (p PendingCall) Abandon() (isEndPrevented bool) {
 	if p.cancel != nil {
 		p.cancel()
 	}
-	if p.link == nil || p.link.takeAwaitedReply(p.id).onEnd == nil {
-		return false
-	}
-	if p.link.QueueMessage(&pb.MultiplexedCall{Id: p.id}) {
-		p.link.Flush()
-	}
-	return true
+	return p.link != nil && p.link.takeAwaitedReply(p.id).onEnd != nil
 }
 
 // Invoke implements grpc.ClientConnInterface. It ignores metadata.
@@ -100,13 +87,6 @@ func (c *multiplexedConnection) Invoke(ctx context.Context, method string, reque
 	return c.runCall(ctx, &pb.MultiplexedCall{Method: method}, typedRequest, response.(Message))
 }
 
-func (c *multiplexedConnection) startCall(ctx context.Context, method string, request Message, awaited awaitedReply) (PendingCall, bool) {
-	if request.SizeVT() > maxMultiplexedRequestBytes {
-		return PendingCall{}, false
-	}
-	return c.sendCall(ctx, &pb.MultiplexedCall{Method: method}, request, awaited), true
-}
-
 // runCall is sendCall with a wait.
 func (c *multiplexedConnection) runCall(ctx context.Context, call *pb.MultiplexedCall, request, response Message) error {
 	result := make(chan error, 1)
@@ -115,10 +95,12 @@ func (c *multiplexedConnection) runCall(ctx context.Context, call *pb.Multiplexe
 	case err := <-result:
 		return err
 	case <-ctx.Done():
-		if pending.Cancel() {
-			return ctx.Err()
+		if !pending.Abandon() {
+			return <-result
+		} else if pending.link.QueueMessage(&pb.MultiplexedCall{Id: pending.id}) {
+			pending.link.Flush()
 		}
-		return <-result
+		return ctx.Err()
 	}
 }
 

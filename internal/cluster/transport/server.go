@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -95,20 +96,12 @@ func (s *Server) AnswerInline(fullMethodName string) {
 func chainInterceptors(interceptors []grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
 		defer RecoverPanic(info.FullMethod, &err)
-		return runInterceptors(ctx, interceptors, request, info, handler)
-	}
-}
-
-func runInterceptors(ctx context.Context, interceptors []grpc.UnaryServerInterceptor, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	switch len(interceptors) {
-	case 0:
+		for _, interceptor := range slices.Backward(interceptors) {
+			next := handler
+			handler = func(ctx context.Context, request any) (any, error) { return interceptor(ctx, request, info, next) }
+		}
 		return handler(ctx, request)
-	case 1:
-		return interceptors[0](ctx, request, info, handler)
 	}
-	return interceptors[0](ctx, request, info, func(ctx context.Context, request any) (any, error) {
-		return runInterceptors(ctx, interceptors[1:], request, info, handler)
-	})
 }
 
 // NewServer returns a server that accepts only holders of credentials. A handler's panic fails its

@@ -30,21 +30,20 @@ func TestStartedCallEndsOnce(t *testing.T) {
 		pending := startCall(pb.Query_Search_FullMethodName, &pb.SearchRequest{Query: query}, response)
 		require.NoError(t, <-results)
 		require.Equal(t, query, response.GenerationName)
-		require.False(t, pending.Cancel())
+		require.False(t, pending.Abandon())
 	}
 	startCall(pb.Query_Search_FullMethodName, &pb.SearchRequest{Query: "refuse"}, &pb.SearchResponse{})
 	require.True(t, apierror.HasCode(<-results, apierror.NotLeader))
 
 	pending := startCall(pb.Query_Score_FullMethodName, &pb.ScoreRequest{}, &pb.ScoreResponse{})
 	require.NoError(t, <-events)
-	require.True(t, pending.Cancel())
-	require.ErrorIs(t, <-events, context.Canceled)
+	require.True(t, pending.Abandon())
 
 	startCall(pb.Query_Score_FullMethodName, &pb.ScoreRequest{}, &pb.ScoreResponse{})
 	require.NoError(t, <-events)
 	server.Stop()
 	require.True(t, apierror.HasCode(<-results, apierror.Unavailable))
-	require.Empty(t, results, "the canceled call has ended too")
+	require.Empty(t, results, "the abandoned call has ended too")
 }
 
 // stackServer returns the stack of its handler as a generation name.
