@@ -1,7 +1,6 @@
 package router
 
 import (
-	"bytes"
 	"context"
 	"net"
 	"net/http"
@@ -40,11 +39,9 @@ type clientSocket struct {
 	// handshakeLimiter is set while the socket holds one of its slots.
 	handshakeLimiter atomic.Pointer[handshakeLimiter]
 
-	// mutex serializes writes, and guards the remaining fields.
+	// mutex serializes writes, and guards isFirstByteSent.
 	mutex           sync.Mutex
 	isFirstByteSent bool
-	// coalesced receives the writes during coalesceWrites.
-	coalesced *bytes.Buffer
 }
 
 type clientListener struct {
@@ -70,9 +67,6 @@ func (s *clientSocket) Write(data []byte) (int, error) {
 	s.endHandshakeWork()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.coalesced != nil {
-		return s.coalesced.Write(data)
-	}
 	sentCount := 0
 	if s.isFirstByteSent && len(data) > 0 {
 		s.isFirstByteSent, sentCount = false, 1
@@ -81,25 +75,13 @@ func (s *clientSocket) Write(data []byte) (int, error) {
 	return sentCount + count, err
 }
 
-// coalesceWrites sends all that write writes with one system call, and so with the fewest packets.
-func (s *clientSocket) coalesceWrites(write func() error) error {
-	buffer := responseBuffers.Get().(*bytes.Buffer)
-	defer releaseResponseBuffer(buffer)
-	s.setCoalesced(buffer)
-	err := write()
-	if s.setCoalesced(nil); err == nil {
-		_, err = s.Write(buffer.Bytes())
+// setCork makes the kernel hold partial packets while value is 1. It fails only for a closed socket, which a write reports.
+func (s *clientSocket) setCork(value int) {
+	if raw, err := s.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK, value)
+		})
 	}
-	if err != nil {
-		_ = s.Close() // net/http has not seen the failure, and would send further responses.
-	}
-	return err
-}
-
-func (s *clientSocket) setCoalesced(buffer *bytes.Buffer) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.coalesced = buffer
 }
 
 // sendFirstByte does nothing once ctx has ended, after which the response may have started.

@@ -23,8 +23,8 @@ const (
 	retryAfterSeconds    = "1"
 	maxPooledBufferBytes = 1 << 20
 	streamBufferBytes    = 64 << 10
-	// net/http writes a response of over 4 KiB, with its header, in several parts.
-	minCoalescedBytes = 3 << 10
+	// net/http writes a response of over 4 KiB, with its header, in several parts, each of which would be a packet.
+	minCorkedBytes = 3 << 10
 )
 
 // response is the result of a handler.
@@ -106,12 +106,6 @@ var encodeOptions = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext.A
 
 var responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-func releaseResponseBuffer(buffer *bytes.Buffer) {
-	if buffer.Reset(); buffer.Cap() <= maxPooledBufferBytes {
-		responseBuffers.Put(buffer)
-	}
-}
-
 func (x *exchange) writeResponse(result response) error {
 	if result.isStreamed {
 		x.writeHeader(result)
@@ -121,7 +115,11 @@ func (x *exchange) writeResponse(result response) error {
 		})
 	}
 	buffer := responseBuffers.Get().(*bytes.Buffer)
-	defer releaseResponseBuffer(buffer)
+	defer func() {
+		if buffer.Reset(); buffer.Cap() <= maxPooledBufferBytes {
+			responseBuffers.Put(buffer)
+		}
+	}()
 	if result.body != nil {
 		if err := json.MarshalWrite(buffer, result.body, encodeOptions); err != nil {
 			return x.writeResponse(buildProblem(apierror.New(apierror.Unavailable, "encode response: %v", err)))
@@ -130,18 +128,19 @@ func (x *exchange) writeResponse(result response) error {
 		x.writer.Header().Set("Content-Length", strconv.Itoa(buffer.Len()))
 	}
 	x.writeHeader(result)
-	writeBody := func() error {
+	if buffer.Len() <= progressBytes {
+		x.releaseTicket()
+	}
+	return x.sendBody(func() error {
+		if socket, hasSocket := x.request.Context().Value(socketKey{}).(*clientSocket); hasSocket && buffer.Len() >= minCorkedBytes {
+			socket.setCork(1)
+			defer socket.setCork(0)
+			_, err := x.Write(buffer.Bytes())
+			return cmp.Or(err, x.controller.Flush())
+		}
 		_, err := x.Write(buffer.Bytes())
 		return err
-	}
-	if buffer.Len() > progressBytes {
-		return x.sendBody(writeBody)
-	}
-	x.releaseTicket()
-	if socket, hasSocket := x.request.Context().Value(socketKey{}).(*clientSocket); hasSocket && buffer.Len() >= minCoalescedBytes {
-		return socket.coalesceWrites(func() error { return cmp.Or(writeBody(), x.controller.Flush()) })
-	}
-	return writeBody()
+	})
 }
 
 func writeStreamedBody(output io.Writer, body any) error {
