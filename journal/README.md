@@ -102,6 +102,7 @@ are those of the commit and machine that an entry describes.
 | [Refused lines](refused-lines.md) | What may follow a line that was refused? |
 | [Deferred edits](deferred-edits.md) | How do puts and memberships alternate across partitions without a round trip each? |
 | [CPU time of serving](serving-cpu.md) | Where do the live load's cores go, and why would one message loop not reach 3 cores? |
+| [Limits of serving](serving-limits.md) | Can serving outside ranking be halved, and what do packets and the result cache cost? |
 | [Pacing bulk work](bulk-pacing.md) | How do imports and returning nodes leave the cores to searches? |
 | [Search load on nine machines](search-load.md) | What delays searches during a build? |
 | [Lines without an ID](lines-without-id.md) | May a put with an ACL pass an invalid line without a readable ID? |
