@@ -82,7 +82,7 @@ func newNodeCommand() *cobra.Command {
 	command.Flags().StringVar(&dataDirectory, "data-dir", "", "`DIR` for the log, the store and the indexes")
 	command.Flags().StringVar(&markDirectory, "mark-dir", "", "volatile `DIR` for the mark that detects an old disk (default under /dev/shm)")
 	command.Flags().Var(&advertise, "advertise", "address that peers dial (default --listen)")
-	command.Flags().IntVar(&logRetentionMiB, "log-retention-mib", 0, "size of the write-ahead log above which it is truncated (default 512)")
+	command.Flags().IntVar(&logRetentionMiB, "log-retention-mib", 0, "size of the write-ahead log above which it is truncated (default 512, and up to a tenth of the free disk space during the first 5 minutes of a replica's absence)")
 	command.Flags().Uint32Var(&tableDocumentCount, "table-documents", 0, "for tests: the number of documents from which an organization gets a table of statistics")
 	command.Flags().Lookup("table-documents").Hidden = true
 	command.Flags().StringVar(&zone, "zone", "", "`NAME` of the node's failure domain; the replicas of a partition go to different ones")

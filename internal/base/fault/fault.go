@@ -51,7 +51,7 @@ const StallVerifications Bug = "stall-verifications"
 // StallOddPartitionScans is StallScan for the partitions with an odd ID, which holds a build partway.
 const StallOddPartitionScans Bug = "stall-odd-partition-scans"
 
-// KeepChangedRows makes the recipient of a manifest keep each document row that it has, and not check the result's digest.
+// KeepChangedRows makes the recipient of a manifest keep each membership that it has, and not check the result's digest.
 const KeepChangedRows Bug = "keep-changed-rows"
 
 // SkipStagedSync makes the recipient of a manifest accept it before the fetched texts and its own rows are durable.

@@ -70,6 +70,8 @@ type Config struct {
 	// SegmentCount is the number of segments above which the older half is released. The default
 	// is 16. The log grows to four times this number for the sake of a follower that is catching up.
 	SegmentCount int
+	// RetainsForAbsentFollowers lets the log grow further, within the free disk space, for a follower that was recently seen.
+	RetainsForAbsentFollowers bool
 	// GroupBacklogBytes and NodeBacklogBytes are the sizes of proposed but unapplied entries at which
 	// ClassBulk is refused. The defaults are 8 MiB and 32 MiB. The other limits are multiples of them.
 	GroupBacklogBytes, NodeBacklogBytes int64

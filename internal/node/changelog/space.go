@@ -14,6 +14,8 @@ import (
 type spaceMonitor struct {
 	host  *Host
 	level atomic.Int32
+	// buildBytes is the result of diskspace.Usage.GetBuildBytes.
+	buildBytes atomic.Uint64
 	// erasureBytes is the argument of ReserveSpaceForErasures.
 	erasureBytes atomic.Uint64
 	// mutex keeps an earlier measurement from replacing a later one. It precedes Group.mutex.
@@ -45,6 +47,7 @@ func (m *spaceMonitor) measureDiskSpace() {
 	level := diskspace.LevelAll
 	if usage, err := diskspace.Measure(m.host.config.FS, m.host.config.Directory); err == nil {
 		level = usage.GetLevel(m.erasureBytes.Load())
+		m.buildBytes.Store(usage.GetBuildBytes())
 	}
 	if diskspace.Level(m.level.Swap(int32(level))) != level {
 		// Leaders learn the level from heartbeat responses.

@@ -30,6 +30,8 @@ type Timing struct {
 	RoundTimeoutTicks int64
 	// InactiveTicks without a message mean that a peer is down, not just slow.
 	InactiveTicks int64
+	// AbsenceTicks without a message mean that a peer is not just rebooting.
+	AbsenceTicks int64
 	// StalledTicks without new data mean that a learner or a disk makes no progress.
 	StalledTicks int64
 	// SnapshotStallTicks without progress end a transfer, on either side. It exceeds StalledTicks.
@@ -73,7 +75,7 @@ func New(tickInterval time.Duration, heartbeatTicks, electionTicks int64) *Timin
 		MaxHeartbeatTicks: 3 * heartbeatTicks, SuspicionTicks: 6 * heartbeatTicks, IdleTicks: 1,
 
 		LeaderlessTicks: 3 * electionTicks, RoundTimeoutTicks: 6 * electionTicks,
-		InactiveTicks: inactiveTicks, StalledTicks: 3 * inactiveTicks, SnapshotStallTicks: 75 * electionTicks,
+		InactiveTicks: inactiveTicks, AbsenceTicks: 32 * inactiveTicks, StalledTicks: 3 * inactiveTicks, SnapshotStallTicks: 75 * electionTicks,
 
 		OverdueTicks: 3 * electionTicks, LateTicks: electionTicks,
 		MinPenaltyTicks: inactiveTicks, MaxPenaltyTicks: 16 * inactiveTicks,

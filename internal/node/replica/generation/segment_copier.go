@@ -128,7 +128,11 @@ func (c segmentCopier) fetchSegments(ctx context.Context, summaries []*pb.Segmen
 		},
 	}.FetchAll(ctx)
 	if len(missing) > 0 {
-		return errors.Join(fmt.Errorf("no replica has sent %d of %d segments", len(missing), len(summaries)), err)
+		var missingBytes uint64
+		for _, summary := range missing {
+			missingBytes += summary.ByteCount
+		}
+		return errors.Join(fmt.Errorf("no replica has sent %d of %d segments, with %d bytes", len(missing), len(summaries), missingBytes), err)
 	}
 	return nil
 }

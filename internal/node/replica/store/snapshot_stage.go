@@ -201,7 +201,7 @@ func isSameValue(key, local, remote []byte) bool {
 	if isLocalLocated && isRemoteLocated {
 		return localLocation.Length == remoteLocation.Length || remoteLocation.IsEmpty()
 	}
-	return isRemoteLocated || bytes.Equal(local, remote) || fault.IsInjected(fault.KeepChangedRows) && key[0] == tableDocuments
+	return isRemoteLocated || bytes.Equal(local, remote) || fault.IsInjected(fault.KeepChangedRows) && key[0] == tableMemberships
 }
 
 // fetchTexts asks for the texts in the order of the sender's files. Other replicas have appended them in about the same order.
