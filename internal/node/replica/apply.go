@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,6 +29,8 @@ type applyResult struct {
 	changedTexts []*catalog.Org
 	cut          *pb.CutResult
 	restoreStep  *pb.AdvanceRestoreResponse
+	// divideState is set by applySplit, until Apply has started it.
+	divideState func()
 }
 
 // Apply implements changelog.StateMachine.
@@ -35,6 +38,16 @@ func (r *replica) Apply(entries []changelog.Entry) ([]any, error) {
 	results := make([]any, len(entries))
 	for i, entry := range entries {
 		result, err := r.applyEntry(&entries[i])
+		if result != nil && result.divideState != nil {
+			go result.divideState()
+			result.divideState = nil
+			// The child's group must not exist, and its keys have no other owner, before the split is durable.
+			if err = cmp.Or(err, r.registry.store.Sync()); err == nil {
+				_, unlock := lockForLog(r, nil)
+				r.publishRange()
+				unlock()
+			}
+		}
 		if err != nil {
 			return nil, fmt.Errorf("apply entry %d of partition %d: %w", entry.Index, r.id, err)
 		}
@@ -50,8 +63,12 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 	}
 	// The record points into entry.Data, which whatever outlives this call would retain.
 	record.Configuration = record.Configuration.CloneVT()
-	r.applyMutex.Lock()
-	defer r.applyMutex.Unlock()
+	pending, unlock := lockForLog(r, func(pending *pendingSplit) bool { return pending.admitRecord(record, len(entry.Data), r.state.Load()) })
+	defer func() {
+		if result == nil || result.divideState == nil {
+			unlock()
+		}
+	}()
 	if err := r.admitRecord(record); err != nil {
 		return nil, err
 	}
@@ -119,9 +136,16 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 	}
 	r.recentMemberships.addUpdates(next.keys, batch)
 	r.dependentTimestamp = max(r.dependentTimestamp, batch.DependentTimestamp)
-	if result.changedTexts, err = updateCatalog(next.catalog, batch); err != nil {
+	updates, err := completeUpdates(batch)
+	if err != nil {
 		return nil, err
 	}
+	if pending != nil {
+		pending.updates = append(pending.updates, updates...)
+		r.state.Store(&next)
+		return result, nil
+	}
+	result.changedTexts = applyUpdates(next.catalog, updates)
 	loadBytes := sumLoadBytes(result.changedTexts, record.Operations)
 	for _, g := range next.indexes {
 		if loadBytes != nil {
@@ -203,12 +227,17 @@ func (r *replica) writeRecord(batch *store.Batch, record *pb.Record, result *app
 	return batch.Commit(r.stored)
 }
 
-// updateCatalog returns the organizations in which a text changed, possibly more than once each.
-func updateCatalog(documents *catalog.Catalog, batch *store.Batch) (changedTexts []*catalog.Org, err error) {
-	for _, update := range batch.Updates {
-		if update, err = batch.CompleteUpdate(update); err != nil {
-			return nil, err
-		}
+// completeUpdates returns batch.Updates in the form that a catalog takes.
+func completeUpdates(batch *store.Batch) (_ []store.Update, err error) {
+	for i := 0; i < len(batch.Updates) && err == nil; i++ {
+		batch.Updates[i], err = batch.CompleteUpdate(batch.Updates[i])
+	}
+	return batch.Updates, err
+}
+
+// applyUpdates returns the organizations in which a text changed, possibly more than once each.
+func applyUpdates(documents *catalog.Catalog, updates []store.Update) (changedTexts []*catalog.Org) {
+	for _, update := range updates {
 		if fault.IsInjected(fault.IgnoreCatalogACLs) && update.Document.GetAclTimestamp() == uint64(update.Timestamp) &&
 			update.Document.ContentTimestamp != uint64(update.Timestamp) {
 			continue
@@ -217,5 +246,5 @@ func updateCatalog(documents *catalog.Catalog, batch *store.Batch) (changedTexts
 			changedTexts = append(changedTexts, org)
 		}
 	}
-	return changedTexts, nil
+	return changedTexts
 }

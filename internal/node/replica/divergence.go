@@ -100,8 +100,8 @@ func (s *writeService) requestRegisterDigests() {
 
 // GetDigest implements changelog.DigestingStateMachine.
 func (r *replica) GetDigest() (digest uint64, wasDiverged bool) {
-	r.applyMutex.Lock()
-	defer r.applyMutex.Unlock()
+	_, unlock := lockForLog(r, nil)
+	defer unlock()
 	wasDiverged, r.stored.IsDiverged = r.stored.IsDiverged, false
 	return r.stored.Digest, wasDiverged
 }

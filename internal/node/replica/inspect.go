@@ -22,6 +22,7 @@ func (s *Service) InspectPartitions() map[uint32]*pb.InspectedPartition {
 // barrier, so it works without a majority or on a diverged replica, and can be out of date.
 func (s *Service) ListOrgNames(partition uint32) (names []string, err error) {
 	_, err = serveRequest(s.host, partition, func(r *replica, _ *changelog.Group) (*state, error) {
+		r.waitForSplit()
 		current := r.state.Load()
 		if current == nil {
 			return r.getState()

@@ -80,7 +80,8 @@ func (r *replica) redactState(erasedOrgs []string, lastIndex uint64) (err error)
 		"partition", r.id, "org_count", len(batch.Updates))
 	next := *previous
 	next.clock = keyspace.Timestamp(r.stored.Clock)
-	changed, err := updateCatalog(next.catalog, batch)
+	updates, err := completeUpdates(batch)
+	changed := applyUpdates(next.catalog, updates)
 	for _, g := range next.indexes {
 		g.NotifyChanges(changed, next.clock)
 	}

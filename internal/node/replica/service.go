@@ -185,7 +185,8 @@ func (s *Service) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatu
 		status := &pb.ReplicaStatus{PartitionId: uint32(r.id), RequestCount: r.load.requestCount.Load(), IsDiverged: r.isDiverged.Load()}
 		status.AuditFailure, status.SearchNanoseconds = r.getLastAudit().failure, r.load.searchNanoseconds.Load()
 		response.Replicas = append(response.Replicas, status)
-		if current := r.state.Load(); current != nil {
+		// During a split, the catalog's sizes are not those of the range.
+		if pending, current := r.pendingSplit.Load(), r.state.Load(); current != nil && pending == nil && r.pendingSplit.Load() == nil {
 			size := current.catalog.GetSize()
 			status.Range, status.Clock, status.ConfigurationRevision = current.keys.Encode(), uint64(current.clock), current.configuration.Revision
 			status.DocumentCount, status.TextBytes = uint64(size.DocumentCount), uint64(size.TextBytes)

@@ -39,7 +39,8 @@ func TestSweepKeepsTextThatCatalogLists(t *testing.T) {
 		runtime.Gosched()
 	}
 	readErr := readText()
-	_, updateErr := updateCatalog(next.catalog, batch)
+	updates, updateErr := completeUpdates(batch)
+	applyUpdates(next.catalog, updates)
 	r.applyMutex.Unlock()
 	require.NoError(t, cmp.Or(<-swept, batch.Close(), writeErr, readErr, updateErr))
 

@@ -34,6 +34,8 @@ type splitState struct {
 
 	// startedSplitCount rises before a split changes the catalog.
 	startedSplitCount atomic.Int64
+	// pendingSplit is nil unless the catalog is being divided.
+	pendingSplit atomic.Pointer[pendingSplit]
 	// reportedSplitCount is the number of splits that TakeSplits has returned. applyMutex guards it.
 	reportedSplitCount int
 	load               loadSampler
@@ -42,7 +44,7 @@ type splitState struct {
 var _ changelog.SplittingStateMachine = (*replica)(nil)
 
 // applySplit moves the end of the range to a child replica, and makes that durable. A repeated or
-// outdated record changes nothing.
+// outdated record changes nothing. If the result has a divideState, that takes over the replica's applyMutex.
 func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Split) (*applyResult, error) {
 	remainder, isSuffix := previous.keys.CutSuffix(keyspace.DecodeRange(split.ChildRange))
 	if !isSuffix {
@@ -58,39 +60,41 @@ func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Spli
 	if err != nil {
 		return nil, err
 	}
-	var tasks errgroup.Group
-	tasks.Go(r.registry.store.Sync)
-	var childState *state
-	if child != nil {
-		defer child.applyMutex.Unlock()
-		childState, err = child.inheritState(previous, &tasks)
-	}
-
 	next := *previous
 	next.keys, next.clock, next.splits = remainder, keyspace.Timestamp(split.Clock), r.stored.Splits
-	next.loadTimestamp = next.clock
 	// Cached replies state the old range.
-	next.catalogNumber = lastCatalogNumber.Add(1)
-	changed := removeSuffix()
-	for _, g := range next.indexes {
-		g.NotifySplit(changed, next.clock)
-	}
+	next.loadTimestamp, next.catalogNumber = next.clock, lastCatalogNumber.Add(1)
 	r.checkpoints.discardAll()
-	generations, composeErr := next.indexes.ComposeGenerations(next.configuration, next.catalog)
-	next.generations, err = generations, errors.Join(err, composeErr, tasks.Wait())
-	next.splitTime = time.Now()
-	r.state.Store(&next)
-	if childState != nil {
-		childState.splitTime = next.splitTime
-		child.state.Store(childState)
+	startPendingSplit(r, next, hasErasedOrg(previous.catalog, remainder.First.OrgHash))
+	if child != nil {
+		keys := keyspace.DecodeRange(split.ChildRange)
+		startPendingSplit(child, state{
+			keys: keys, clock: next.clock, loadTimestamp: next.clock, configuration: next.configuration, closedScopes: next.closedScopes,
+			catalog: catalog.New(), catalogNumber: lastCatalogNumber.Add(1),
+		}, hasErasedOrg(previous.catalog, keys.First.OrgHash))
 	}
-	if err != nil {
-		return nil, err
-	}
-	r.publishRange()
-	r.registry.config.Logger.Info("applied a split", "partition", r.id, "child", split.ChildId,
-		"kept_documents", next.catalog.GetSize().DocumentCount, "duration", time.Since(start))
-	return &applyResult{state: &next}, nil
+	return &applyResult{state: &next, divideState: func() {
+		var tasks errgroup.Group
+		var err error
+		divided, childState := next, &state{}
+		if child != nil {
+			childState, err = child.inheritState(previous, split, &tasks)
+		}
+		changed := removeSuffix()
+		for _, g := range divided.indexes {
+			g.NotifySplit(changed, divided.clock)
+		}
+		generations, composeErr := divided.indexes.ComposeGenerations(divided.configuration, divided.catalog)
+		if divided.generations, err = generations, errors.Join(err, composeErr, tasks.Wait()); err != nil {
+			r.registry.config.OnFatalError(fmt.Errorf("split partition %d: %w", r.id, err))
+		}
+		r.registry.config.Logger.Info("applied a split", "partition", r.id, "child", split.ChildId,
+			"kept_documents", divided.catalog.GetSize().DocumentCount, "duration", time.Since(start))
+		if child != nil {
+			finishSplit(child, childState)
+		}
+		finishSplit(r, &divided)
+	}}, nil
 }
 
 // commitSplit changes the store, and returns the child with its applyMutex held. It returns nil if
@@ -116,19 +120,16 @@ func (r *replica) commitSplit(batch *store.Batch, previous *state, split *pb.Spl
 	return child, nil
 }
 
-// inheritState builds a child's state from its parent's memory. It is complete when tasks have ended,
+// inheritState builds a child's catalog and indexes from its parent's memory. They are complete when tasks have ended,
 // and the parent may change before that.
-func (r *replica) inheritState(parent *state, tasks *errgroup.Group) (*state, error) {
+func (r *replica) inheritState(parent *state, split *pb.Split, tasks *errgroup.Group) (*state, error) {
+	childState := &state{
+		clock: keyspace.Timestamp(split.Clock), configuration: parent.configuration,
+		catalog: parent.catalog.CopySuffix(keyspace.DecodeKey(split.ChildRange.First)), indexes: composite.Indexes{},
+	}
 	// Links can remain from an attempt that a crash interrupted.
 	if err := r.registry.indexer.DeleteFiles(r.id, func(generation.Key) bool { return true }); err != nil {
-		return nil, err
-	}
-	keys := keyspace.DecodeRange(r.stored.Range)
-	childState := &state{
-		keys: keys, clock: keyspace.Timestamp(r.stored.Clock), configuration: parent.configuration,
-		catalog: parent.catalog.CopySuffix(keys.First), catalogNumber: lastCatalogNumber.Add(1),
-		indexes: composite.Indexes{}, loadTimestamp: keyspace.Timestamp(r.stored.Clock),
-		closedScopes: parent.closedScopes,
+		return childState, err
 	}
 	for key, g := range parent.indexes {
 		child, attach, err := g.OpenChild(r.id, r, childState.catalog, childState.clock)
@@ -172,8 +173,8 @@ func readWithinRange[Response any](r *replica, read func(*state) (*Response, err
 
 // TakeSplits implements changelog.SplittingStateMachine.
 func (r *replica) TakeSplits() (splits []changelog.Split, err error) {
-	r.applyMutex.Lock()
-	defer r.applyMutex.Unlock()
+	_, unlock := lockForLog(r, nil)
+	defer unlock()
 	for _, split := range r.stored.Splits[r.reportedSplitCount:] {
 		hasState, err := r.registry.hasUnopenedState(keyspace.PartitionID(split.ChildId))
 		if err != nil {
@@ -231,7 +232,7 @@ func (r *replica) checkInitialRange(keys keyspace.Range) error {
 	return nil
 }
 
-// publishRange makes the replica the owner of its stored range, and of no other. It requires applyMutex.
+// publishRange makes the replica the owner of its stored range, and of no other. It requires applyMutex or lockForLog.
 func (r *replica) publishRange() {
 	r.registry.rangeMutex.Lock()
 	defer r.registry.rangeMutex.Unlock()

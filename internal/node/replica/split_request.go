@@ -57,6 +57,15 @@ func (s *Service) SplitPartition(ctx context.Context, request *pb.SplitPartition
 
 // ListSplits implements pb.DataServer.
 func (s *Service) ListSplits(ctx context.Context, request *pb.ListSplitsRequest) (*pb.SplitList, error) {
+	// A router whose write was refused must find the child without waiting for the catalogs.
+	if r := s.getReplica(keyspace.PartitionID(request.PartitionId)); r != nil && r.pendingSplit.Load() != nil {
+		group := s.config.GetGroup(changelog.GroupID(r.id))
+		if group != nil && group.WaitForReadBarrier(ctx) == nil {
+			if current := r.state.Load(); current != nil {
+				return &pb.SplitList{Splits: current.splits}, nil
+			}
+		}
+	}
 	return serveRead(ctx, s.host, request.PartitionId, func(_ *replica, current *state) (*pb.SplitList, error) {
 		return &pb.SplitList{Splits: current.splits}, nil
 	})

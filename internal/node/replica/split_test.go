@@ -61,12 +61,18 @@ func (n splitNode) openReplica(id changelog.GroupID) *replica {
 	return opened.(*replica)
 }
 
-func (n splitNode) applyRecord(r *replica, record *pb.Record) *applyResult {
+func (n splitNode) applyWithoutWaiting(r *replica, record *pb.Record) *applyResult {
 	data, err := record.MarshalVT()
 	require.NoError(n, err)
 	results, err := r.Apply([]changelog.Entry{{Index: r.stored.AppliedIndex + 1, Data: data}})
 	require.NoError(n, err)
 	return results[0].(*applyResult)
+}
+
+// applyRecord also waits for the catalogs of a split.
+func (n splitNode) applyRecord(r *replica, record *pb.Record) *applyResult {
+	defer r.waitForApply()
+	return n.applyWithoutWaiting(r, record)
 }
 
 // loadParent returns a partition of the whole key space whose documents are indexed.
@@ -246,7 +252,10 @@ func BenchmarkSplit(b *testing.B) {
 		n := openSplitNode(b, b.TempDir())
 		parent := n.loadParent(500_000)
 		b.StartTimer()
-		n.splitParent(parent)
+		start := time.Now()
+		n.applyWithoutWaiting(parent, &pb.Record{Split: &pb.Split{ChildId: uint32(splitChildID), ChildRange: childKeys.Encode()}})
+		b.ReportMetric(time.Since(start).Seconds()*1000, "write-pause-ms")
+		parent.waitForApply()
 		for _, r := range []*replica{parent, n.openReplica(splitChildID)} {
 			_, err := r.state.Load().generations[1].Indexes[0].PinView(b.Context(), splitOrg, time.Minute)
 			require.NoError(b, err)
@@ -285,4 +294,57 @@ func TestSplitReportsTheVotersAndLearnersOfItsRecord(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, splits, 1)
 	require.Equal(t, [][]uint64{{7}, {8}}, [][]uint64{splits[0].Voters, splits[0].Learners})
+}
+
+// blockingLinkFS holds a split before it links the segment files.
+type blockingLinkFS struct {
+	vfs.FS
+	release chan struct{}
+}
+
+func (f blockingLinkFS) RemoveAll(path string) error {
+	if strings.Contains(path, fmt.Sprint("segments/", splitChildID, "/")) {
+		<-f.release
+	}
+	return f.FS.RemoveAll(path)
+}
+
+func TestWritesProceedAndReadsWaitWhileASplitDividesTheCatalog(t *testing.T) {
+	const documentCount = 200
+	filesystem := blockingLinkFS{vfs.Default, make(chan struct{})}
+	n := openSplitNodeWithFilesystem(t, filesystem, t.TempDir())
+	parent := n.loadParent(documentCount)
+	n.applyWithoutWaiting(parent, &pb.Record{Split: &pb.Split{ChildId: uint32(splitChildID), ChildRange: childKeys.Encode()}})
+	n.requirePendingSplit(parent, true)
+	child, readCounts := n.openReplica(splitChildID), make(chan int64, 2)
+	child.GetDigest()
+	for _, r := range []*replica{parent, child} {
+		go func() {
+			_, _ = readWithinRange(r, func(current *state) (*struct{}, error) {
+				readCounts <- current.catalog.GetSize().DocumentCount
+				return nil, nil
+			})
+		}()
+	}
+	for i := range documentCount {
+		operation := storetest.NewDelete(splitOrg, fmt.Sprint(i), 2)
+		if i%4 == 0 {
+			operation = storetest.NewPut(splitOrg, fmt.Sprint(i), 2, "edited", nil)
+		}
+		owner, other := parent, child
+		if childKeys.Contains(keyspace.GetOperationKey(operation)) {
+			owner, other = child, parent
+		}
+		record := &pb.Record{Operations: []*pb.Operation{operation}}
+		require.True(t, apierror.HasCode(n.applyWithoutWaiting(other, record).refusal, apierror.WrongRange))
+		require.Equal(t, pb.Outcome_OUTCOME_APPLIED, n.applyWithoutWaiting(owner, record).writes[0].Outcome)
+	}
+	status, err := n.GetStatus(t.Context(), nil)
+	require.NoError(t, err)
+	require.Nil(t, cmp.Or(status.Replicas[0].Range, status.Replicas[1].Range))
+	require.Empty(t, readCounts)
+
+	close(filesystem.release)
+	require.EqualValues(t, documentCount/4, <-readCounts+<-readCounts)
+	require.Equal(t, documentCount/4, n.countIndexedDocuments(parent)+n.countIndexedDocuments(child))
 }
