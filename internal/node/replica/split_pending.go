@@ -63,10 +63,12 @@ func lockForLog(r *replica, isAdmitted func(*pendingSplit) bool) (_ *pendingSpli
 }
 
 // admitRecord accepts a record of byteCount that neither reads the catalog nor changes more than documents and memberships.
+// The acknowledgement of a large text must wait for its indexing.
 func (p *pendingSplit) admitRecord(record *pb.Record, byteCount int, current *state) bool {
 	p.freeBytes -= byteCount
 	return p.freeBytes > 0 && record.Split == nil && record.Cut == nil && record.Restore == nil && record.VerificationId == 0 &&
-		record.Configuration.GetRevision() <= current.configuration.Revision && !slices.ContainsFunc(record.Operations, isErasure)
+		record.Configuration.GetRevision() <= current.configuration.Revision && !slices.ContainsFunc(record.Operations, isErasure) &&
+		!slices.ContainsFunc(record.Operations, hasLargeText)
 }
 
 // finishSplit publishes the catalog and the indexes of divided, with the writes since, and releases the applyMutex of r.
