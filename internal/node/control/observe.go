@@ -224,6 +224,9 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 			placementVersion: group.PlacementVersion, hasLeader: leader != nil, voters: leader.GetVoters(), readLoad: sample.reads.load,
 			isSettled: leader != nil && group.ClassifyReplica(clustermap.NodeID(leader.LeaderNodeId), leader).IsHealthy(),
 		}
+		if sample.reads.measuredDuration < readLoadTimeConstant/2 {
+			observed.readLoad = -1 // A new controller's first rounds can show a burst.
+		}
 		sample.move = previous.move
 		observed.stalledMoveTargets = sample.move.recordProgress(group, leader, now)
 		observed.stalledReaders = sample.recordReaderProgress(group, leader, descriptions, previous, now)

@@ -424,13 +424,13 @@ func TestHotPartitionGetsReadersAndReturnsThem(t *testing.T) {
 		rate        float64
 		readerCount int
 	}{{2.9, 0}, {4.5, 2}, {2.1, 2}, {1.9, 1}, {100, maxReaderCount}, {0, 0}} {
-		model.readRates[1] = step.rate * minHotReadsPerSecond
+		model.readRates[1] = step.rate * hotReadsPerCoreSecond
 		if model.runUntilStable(); len(getPlacement(model.m, 1).ReaderNodeIds) != step.readerCount {
 			t.Errorf("at %.1f times the threshold, the placement is %v, expected %d readers", step.rate, getPlacement(model.m, 1), step.readerCount)
 		}
 	}
 	for _, partition := range model.m.Partitions {
-		model.readRates[partition.Id] = 10 * minHotReadsPerSecond
+		model.readRates[partition.Id] = 10 * hotReadsPerCoreSecond
 	}
 	if moveCount := model.runUntilStable(); moveCount != 0 {
 		t.Errorf("%d moves in a cluster that is equally busy everywhere", moveCount)
@@ -458,7 +458,7 @@ func TestRandomChangesEndInStableBalance(t *testing.T) {
 			case 2:
 				model.downDurations[nodeID] = time.Duration(random.IntN(10)) * time.Minute
 			case 3:
-				model.readRates[uint32(1+random.IntN(len(model.m.Partitions)))] = random.Float64() * 6 * minHotReadsPerSecond
+				model.readRates[uint32(1+random.IntN(len(model.m.Partitions)))] = random.Float64() * 6 * hotReadsPerCoreSecond
 			default:
 				clear(model.downDurations)
 			}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -13,11 +14,13 @@ import (
 const (
 	// readCostSeconds is what a read costs a node besides its search, mostly in messages.
 	readCostSeconds = 250e-6
-	// By default, a node is hot at the load of hotReadsPerCoreSecond for each core, and not below minHotReadsPerSecond.
-	// That is a tenth of the cores, since a reader is added only after its data has been copied.
-	hotReadsPerCoreSecond, minHotReadsPerSecond = 400, 1000
+	// By default, a node is hot at the load of hotReadsPerCoreSecond for each core, which is 35% of it. Below that, a reader costs
+	// more in copies and builds than it saves. During a build, which it would lengthen, that is buildLoadFactor times as much.
+	hotReadsPerCoreSecond, buildLoadFactor = 1400, 1.5
 	// Hot nodes that are maxLoadRatio times as busy as the others get a reader for a partition that causes minLoadShare of that.
 	maxLoadRatio, minLoadShare = 1.4, 0.2
+	// maxReaderMoveCount new readers at once use what the voters can send. With more, each would only arrive later.
+	maxReaderMoveCount = 2
 	// maxReaderCount bounds the cost of a write to the leader.
 	maxReaderCount = 12
 	// readLoadTimeConstant smooths loads, so that a burst neither adds nor removes a reader.
@@ -34,6 +37,8 @@ type readSample struct {
 	load float64
 	// peakLoad follows load up at once, and down slowly.
 	peakLoad float64
+	// measuredDuration is the time that load covers.
+	measuredDuration time.Duration
 }
 
 // followPeak takes the size of the partition.
@@ -44,7 +49,7 @@ func (s *readSample) followPeak(previous readSample, textBytes uint64, elapsed t
 
 // sampleReads omits a replica that has just restarted or appeared, and keeps the previous load if that leaves none.
 func (s *survey) sampleReads(group *clustermap.Partition, descriptions clustermap.Descriptions, previous readSample, elapsed time.Duration) readSample {
-	sample := readSample{seconds: map[clustermap.NodeID]float64{}, load: previous.load}
+	sample := readSample{seconds: map[clustermap.NodeID]float64{}, load: previous.load, measuredDuration: previous.measuredDuration}
 	addedSeconds, isMeasured := 0.0, false
 	for _, node := range group.GetServingNodes() {
 		info, replica := descriptions[node.ID][group.ID], s.GetReplica(node.ID, group.ID)
@@ -53,17 +58,17 @@ func (s *survey) sampleReads(group *clustermap.Partition, descriptions clusterma
 		}
 		seconds := float64(info.ReadCount)*readCostSeconds + time.Duration(replica.SearchNanoseconds).Seconds()
 		if previousSeconds, isKnown := previous.seconds[node.ID]; isKnown && seconds >= previousSeconds {
-			addedSeconds, isMeasured = addedSeconds+seconds-previousSeconds, true
+			// Searches that wait for the disk run side by side, and can report more time than the node has.
+			addedSeconds, isMeasured = addedSeconds+min(seconds-previousSeconds, float64(cmp.Or(s.Nodes[node.ID].CoreCount, math.MaxUint32))*elapsed.Seconds()), true
 		}
 		sample.seconds[node.ID] = seconds
 	}
 	switch load := addedSeconds / elapsed.Seconds(); {
 	case previous.seconds == nil:
 		sample.load = -1
-	case isMeasured && sample.load < 0:
-		sample.load = load
 	case isMeasured:
-		sample.load += (load - sample.load) * elapsed.Seconds() / (elapsed + readLoadTimeConstant).Seconds()
+		sample.load += (load - sample.load) * elapsed.Seconds() / (elapsed + min(sample.measuredDuration, readLoadTimeConstant)).Seconds()
+		sample.measuredDuration += elapsed
 	}
 	return sample
 }
@@ -106,7 +111,7 @@ func (p *planner) addReadLoad(group *plannedGroup, sign float64) {
 // getHotLoad returns the mean load above which nodes are hot.
 func (p *planner) getHotLoad(nodes []*plannedNode) float64 {
 	_, coreCount := sumReadLoads(nodes)
-	defaultRate := max(minHotReadsPerSecond, hotReadsPerCoreSecond*coreCount/float64(max(len(nodes), 1)))
+	defaultRate := hotReadsPerCoreSecond * coreCount / float64(max(len(nodes), 1))
 	return cmp.Or(float64(p.next.PlacementPolicy.GetHotReadsPerSecond()), defaultRate) * readCostSeconds
 }
 
@@ -121,6 +126,10 @@ func (p *planner) adjustReaders() {
 			slices.ContainsFunc(group.Moves, func(move *pb.ReplicaMove) bool { return !move.IsReader })
 	})
 	clusterLoad, clusterCoreCount := sumReadLoads(slices.Concat(p.zones...))
+	hotLoadFactor := 1.0
+	if p.limits.isBuilding {
+		hotLoadFactor = buildLoadFactor
+	}
 	for len(groups) > 0 {
 		slices.SortStableFunc(groups, func(a, b *plannedGroup) int {
 			return cmp.Compare(b.readLoad*float64(len(clustermap.ListPlacedNodes(a.Placement))), a.readLoad*float64(len(clustermap.ListPlacedNodes(b.Placement))))
@@ -129,8 +138,8 @@ func (p *planner) adjustReaders() {
 			nodes := p.listServingNodes(group)
 			load, coreCount := sumReadLoads(nodes)
 			otherCoreLoad := (clusterLoad - load) / max(clusterCoreCount-coreCount, 1)
-			needsReader := load > max(float64(len(nodes))*p.getHotLoad(nodes), maxLoadRatio*coreCount*otherCoreLoad) && group.readLoad > minLoadShare*load
-			return !needsReader || len(group.ReaderNodeIds)+len(group.Moves) >= maxReaderCount || len(group.Moves) >= p.maxGroupMoveCount ||
+			needsReader := load > max(float64(len(nodes))*p.getHotLoad(nodes)*hotLoadFactor, maxLoadRatio*coreCount*otherCoreLoad) && group.readLoad > minLoadShare*load
+			return !needsReader || len(group.ReaderNodeIds)+len(group.Moves) >= maxReaderCount || len(group.Moves) >= min(p.maxGroupMoveCount, maxReaderMoveCount) ||
 				!p.tryAddReader(group, load/coreCount, coreCount)
 		})
 	}

@@ -17,14 +17,14 @@ import (
 func TestHotPartitionGetsReaderWhileVoterIsDown(t *testing.T) {
 	model := newPlannerModel(t, 9, 3, Layout{})
 	model.downDurations[getPlacement(model.m, 1).NodeIds[1]] = time.Minute
-	model.readRates[1] = 2.5 * minHotReadsPerSecond
+	model.readRates[1] = 2.5 * hotReadsPerCoreSecond
 	model.runUntilStable()
 	require.Len(t, getPlacement(model.m, 1).ReaderNodeIds, 1)
 }
 
 func TestReaderAvoidsAndLeavesSlowNodes(t *testing.T) {
 	model := newPlannerModel(t, 6, 0, Layout{})
-	model.slowNodes, model.readRates[1] = map[uint64]bool{4: true}, 3.5*minHotReadsPerSecond
+	model.slowNodes, model.readRates[1] = map[uint64]bool{4: true}, 3.5*hotReadsPerCoreSecond
 	model.runUntilStable()
 	require.Equal(t, []uint64{5}, getPlacement(model.m, 1).ReaderNodeIds)
 	model.slowNodes = map[uint64]bool{5: true}
@@ -47,6 +47,7 @@ func TestReadLoadCountsSearchTimeAndSurvivesMissingReports(t *testing.T) {
 	}
 	require.Negative(t, sampleRound(map[clustermap.NodeID]uint64{1: 5, 2: 5, 3: 9000}))
 	require.InDelta(t, 3, sampleRound(map[clustermap.NodeID]uint64{1: 6, 2: 6, 3: 9001}), 1e-6)
+	sample.measuredDuration = readLoadTimeConstant
 	require.InDelta(t, 3, sampleRound(map[clustermap.NodeID]uint64{1: 7, 2: 7}), 0.1)
 	require.InDelta(t, 3, sampleRound(map[clustermap.NodeID]uint64{1: 8, 3: 9003}), 0.3, "a returning replica is no surge")
 	require.InDelta(t, 3, sampleRound(map[clustermap.NodeID]uint64{1: 0}), 0.3, "a restart is no idle second")
@@ -93,16 +94,16 @@ func TestReadersEvenOutAZipfLoad(t *testing.T) {
 	for _, meanLoad := range []float64{0.5, 1, 2, 4} {
 		busiestRatio, readerCount := model.applySearchLoad(meanLoad)
 		t.Logf("meanLoad=%g: busiestRatio=%.2f, readerCount=%d, idleRatio=%.2f", meanLoad, busiestRatio, readerCount, idleRatio)
-		require.True(t, meanLoad < 1 || busiestRatio < 1.5)
+		require.True(t, busiestRatio < 1.5 || busiestRatio*meanLoad < 8*hotReadsPerCoreSecond*readCostSeconds)
 		require.Less(t, readerCount, 40)
 	}
 }
 
 func TestReaderOfALargePartitionOutlastsABriefFallOfTheLoad(t *testing.T) {
-	const hotLoad = minHotReadsPerSecond * readCostSeconds
+	const hotLoad = hotReadsPerCoreSecond * readCostSeconds
 	for textBytes, expectedCount := range map[uint64]int{1 << 20: 0, 5 << 30: 1} {
 		model := newPlannerModel(t, 6, 0, Layout{})
-		model.readRates[1] = 3.9 * minHotReadsPerSecond
+		model.readRates[1] = 3.9 * hotReadsPerCoreSecond
 		model.runUntilStable()
 		sample := readSample{peakLoad: 3.9 * hotLoad}
 		for range 60 {
@@ -119,13 +120,12 @@ func TestReaderOfALargePartitionOutlastsABriefFallOfTheLoad(t *testing.T) {
 
 func TestSurgeStartsSeveralReadersAtOnce(t *testing.T) {
 	model := newPlannerModel(t, 12, 0, Layout{})
-	model.readRates[1], model.isCopyStalled = 6.5*minHotReadsPerSecond, true
+	model.readRates[1], model.isCopyStalled = 6.5*hotReadsPerCoreSecond, true
 	model.runRound()
-	require.Len(t, getPlacement(model.m, 1).Moves, 4)
+	require.Len(t, getPlacement(model.m, 1).Moves, maxReaderMoveCount)
 	model.isCopyStalled = false
-	model.runRound()
+	model.runUntilStable()
 	require.Len(t, getPlacement(model.m, 1).ReaderNodeIds, 4)
-	require.Zero(t, model.runUntilStable())
 }
 
 func TestReaderLeavesTheSpaceForItsNodesNextBuild(t *testing.T) {
@@ -135,7 +135,7 @@ func TestReaderLeavesTheSpaceForItsNodesNextBuild(t *testing.T) {
 		for _, partition := range model.m.Partitions {
 			model.textBytes[partition.Id] = 1e9
 		}
-		model.readRates[1], model.freeBytes = 3.5*minHotReadsPerSecond, freeBytes
+		model.readRates[1], model.freeBytes = 3.5*hotReadsPerCoreSecond, freeBytes
 		model.runUntilStable()
 		readers := getPlacement(model.m, 1).ReaderNodeIds
 		require.Len(t, readers, expectedCount, "freeBytes=%d", freeBytes)

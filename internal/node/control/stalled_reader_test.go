@@ -32,7 +32,7 @@ func TestOnlyAReaderThatStaysBehindWithoutProgressIsRemoved(t *testing.T) {
 		var o observer
 		var observed *observation
 		for round := range time.Duration(2) {
-			info.ReadCount += 100 * minHotReadsPerSecond
+			info.ReadCount += 100 * hotReadsPerCoreSecond
 			observed = o.buildObservation(m, &survey{clustermap.NewSurvey(nil), m}, descriptions, time.Now().Add(round*learnerTimeout))
 		}
 		planPlacement(encoded, observed)

@@ -64,7 +64,7 @@ func (r *replica) StageSnapshot(ctx context.Context, transfer changelog.Snapshot
 		cancel()
 	}
 	if segmentCopy.Wait(); err != nil {
-		s.releaseFilesLocked(generation.StagedSegments.Discard)
+		s.releaseFilesLocked()
 		return nil, err
 	}
 	config.Logger.Info("staged a snapshot", "partition", r.id, "changed_rows", s.rows.ChangedRowCount, "text_bytes", s.rows.FetchedBytes,
@@ -92,23 +92,23 @@ type stagedSnapshot struct {
 	state *stagingState
 }
 
-func (s stagedSnapshot) Discard() { s.state.releaseFiles(generation.StagedSegments.Discard) }
+func (s stagedSnapshot) Discard() { s.state.releaseFiles() }
 
-// releaseFiles passes the segments to release, and deletes the texts that no restore has adopted.
-func (s *stagingState) releaseFiles(release func(generation.StagedSegments) error) {
+// releaseFiles deletes the files that no restore has adopted.
+func (s *stagingState) releaseFiles() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.releaseFilesLocked(release)
+	s.releaseFilesLocked()
 }
 
-func (s *stagingState) releaseFilesLocked(release func(generation.StagedSegments) error) {
+func (s *stagingState) releaseFilesLocked() {
 	if s.rows != nil {
 		s.rows.Discard()
 	}
 	if r := s.owner; r != nil {
 		segments := r.registry.indexer.GetStagedSegments(r.id)
-		if err := release(segments); err != nil {
-			r.registry.config.Logger.Error("cannot move or delete the segments of a snapshot", "partition", r.id, "error", err)
+		if err := segments.Discard(); err != nil {
+			r.registry.config.Logger.Error("cannot delete the segments of a snapshot", "partition", r.id, "error", err)
 			r.registry.removals.RetryOnError(err, func() error {
 				s.mutex.Lock()
 				defer s.mutex.Unlock()

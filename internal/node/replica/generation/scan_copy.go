@@ -80,7 +80,7 @@ func (ix *Index) SendSegments(ctx context.Context, request *pb.CopySegmentsReque
 	case request.ListsSegments:
 		return ix.sendSegmentList(request.ListedOrgs, response)
 	case len(request.Segments) > 0:
-		return sendFiles([][]segment.Entry{ix.findSegments(request.Segments)}, ix.indexer.Pressure.PaceReplicaPart(ctx, response))
+		return ix.sendListedSegments(request.Segments, ix.indexer.Pressure.PaceReplicaPart(ctx, response))
 	default:
 		return sendFiles(cutIntoFiles(ix.listPublishedSegments(request.Orgs)), ix.indexer.Pressure.PaceReplicaCopy(ctx, response))
 	}
@@ -107,7 +107,10 @@ func (ix *Index) sendSegmentList(orgs []string, response io.Writer) error {
 		}
 	}
 	list := &pb.SegmentList{BytesPerSecond: max(ix.indexer.Pressure.GetState().NetworkBytesPerSecond, 1)}
-	for _, entry := range ix.listPublishedSegments(orgs) {
+	files := ix.files.pinFiles()
+	entries := ix.listPublishedSegments(orgs)
+	ix.indexer.listings.addListing(ix, files, entries)
+	for _, entry := range entries {
 		summary, timestamps := getSegmentID(entry).encode(), timestampRange{}
 		if statesTimestamps {
 			if entry.Segment.PrefetchIdentities(); entry.Segment.ReadTable(func() { timestamps = getTextTimestamps(entry.Segment) }) != nil {
@@ -124,13 +127,25 @@ func (ix *Index) sendSegmentList(orgs []string, response io.Writer) error {
 	return err
 }
 
-func (ix *Index) findSegments(summaries []*pb.SegmentSummary) []segment.Entry {
-	var orgs []string
-	isRequested := map[segmentID]bool{}
+// sendListedSegments sends nothing of an organization that has been erased since the listing.
+func (ix *Index) sendListedSegments(summaries []*pb.SegmentSummary, response io.Writer) error {
+	var ids []segmentID
 	for _, summary := range summaries {
-		orgs, isRequested[decodeSegmentID(summary)] = append(orgs, summary.Org), true
+		if org := ix.catalog.GetOrg(summary.Org); org != nil && !org.IsErased() {
+			ids = append(ids, decodeSegmentID(summary))
+		}
 	}
-	return slices.DeleteFunc(ix.listPublishedSegments(slices.Compact(orgs)), func(entry segment.Entry) bool { return !isRequested[getSegmentID(entry)] })
+	found, pins := ix.indexer.listings.findSegments(ix, ids)
+	for _, pin := range pins {
+		defer pin.release()
+	}
+	var entries []segment.Entry
+	for _, id := range ids {
+		if found[id] != nil {
+			entries = append(entries, segment.Entry{Org: id.org, Segment: found[id]})
+		}
+	}
+	return sendFiles([][]segment.Entry{entries}, response)
 }
 
 func cutIntoFiles(entries []segment.Entry) (files [][]segment.Entry) {

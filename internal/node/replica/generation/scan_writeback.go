@@ -91,6 +91,9 @@ func isUnsynced(path string) bool {
 
 // reopenFile reads all of a file that a power loss may have torn. Otherwise its generation could pass the gate, and only then find the damage.
 func (x *Indexer) reopenFile(path string) (*segment.File, []segment.Entry, error) {
+	if file, entries, err := x.stagedFiles.takeFile(path); file != nil {
+		return file, entries, err
+	}
 	if isUnsynced(path) {
 		return segment.LoadFile(x.cache, path)
 	}

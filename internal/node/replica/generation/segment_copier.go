@@ -18,12 +18,8 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
-	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/build"
 )
-
-// stagedDirectoryName is the entry of IndexerConfig.Directory that holds StagedSegments.
-const stagedDirectoryName = "staged"
 
 // segmentID names a segment among replicas. If it names two, the receiver's catalog still decides which documents count.
 type segmentID struct {
@@ -165,43 +161,3 @@ func (c segmentCopier) downloadFiles(ctx context.Context, source NodeID, request
 		}
 	})
 }
-
-// StagedSegments are the files that a replica without state copies while it receives its snapshot. Like a scan's, they only save work.
-type StagedSegments struct {
-	indexer   *Indexer
-	partition keyspace.PartitionID
-}
-
-// GetStagedSegments returns those of partition.
-func (x *Indexer) GetStagedSegments(partition keyspace.PartitionID) StagedSegments {
-	return StagedSegments{x, partition}
-}
-
-func (s StagedSegments) getDirectory() string {
-	return s.indexer.FS.PathJoin(s.indexer.Directory, stagedDirectoryName, fmt.Sprint(uint32(s.partition)))
-}
-
-// CopyIndex copies all segments of an index from sources. It passes the size of each file to reportProgress.
-func (s StagedSegments) CopyIndex(ctx context.Context, peers Peers, key Key, sources []NodeID, rank int, reportProgress func(byteCount int)) error {
-	files := newFileSet(s.indexer, s.indexer.FS.PathJoin(s.getDirectory(), key.formatDirectoryName()))
-	copier := segmentCopier{peers: peers, partition: s.partition, key: key, files: files, sources: sources, adoptFile: func(file *storedFile) error {
-		reportProgress(file.GetSize())
-		return errors.Join(files.commitFile(file, pressure.Build), file.Release())
-	}}
-	listed, _ := copier.listSegments(ctx, nil, uint64(rank))
-	return copier.fetchSegments(ctx, listed)
-}
-
-// Adopt moves the files to where Open finds them, unless the partition has files there, and deletes them otherwise. Its generations must be closed.
-func (s StagedSegments) Adopt() error {
-	x := s.indexer
-	if names, _ := x.FS.List(x.getPartitionDirectory(s.partition)); len(names) == 0 {
-		if _, err := x.FS.Stat(s.getDirectory()); err == nil {
-			return errors.Join(x.FS.RemoveAll(x.getPartitionDirectory(s.partition)), x.FS.Rename(s.getDirectory(), x.getPartitionDirectory(s.partition)), s.Discard())
-		}
-	}
-	return s.Discard()
-}
-
-// Discard deletes the files.
-func (s StagedSegments) Discard() error { return s.indexer.FS.RemoveAll(s.getDirectory()) }
