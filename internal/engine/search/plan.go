@@ -105,9 +105,24 @@ type segmentPlan struct {
 
 func (p *segmentPlan) isConjunctive() bool { return len(p.lists) > 0 && p.lists[0].isRequired }
 
+// hasManyTerms reports whether p.lists are too many for steps. The tokens of a phrase, such as those of a date, count less, since they occur together.
+func (p *segmentPlan) hasManyTerms() bool {
+	const tokensPerTerm = 3
+	if len(p.lists) <= maxSteppedTermCount || len(p.lists) > tokensPerTerm*maxSteppedTermCount {
+		return len(p.lists) > maxSteppedTermCount
+	}
+	tokenCount := len(p.lists)
+	for _, list := range p.lists {
+		if list.term.IsStandalone {
+			tokenCount += tokensPerTerm - 1
+		}
+	}
+	return tokenCount > tokensPerTerm*maxSteppedTermCount
+}
+
 // prefetchLists starts loading what the next step in the segment probably reads first.
 func (p *segmentPlan) prefetchLists(minScore float64) {
-	if p.isFinished || len(p.lists) > maxSteppedTermCount || sumBounds(p.lists) < minScore {
+	if p.isFinished || p.hasManyTerms() || sumBounds(p.lists) < minScore {
 		return
 	}
 	for _, list := range p.lists {

@@ -102,7 +102,7 @@ func (s *stepper) isDrivenByRarest() bool {
 
 // isRarestSearchedAlone reports whether the next step reads all of the rarest list, which is optional.
 func (s *stepper) isRarestSearchedAlone() bool {
-	return !s.isConjunctive() && len(s.listed) == 0 && len(s.lists) <= maxSteppedTermCount && s.isDrivenByRarest()
+	return !s.isConjunctive() && len(s.listed) == 0 && !s.hasManyTerms() && s.isDrivenByRarest()
 }
 
 // estimateFinishCost returns the cost of the next step that reads more than champions.
@@ -118,7 +118,7 @@ func (s *stepper) estimateFinishCost() (cost float64) {
 
 // selectChampions returns the list whose champions lower the bound most for their cost, or nil if finishing is cheaper.
 func (s *stepper) selectChampions() (best *termList) {
-	if len(s.lists) > maxSteppedTermCount || len(s.listed) > 0 {
+	if s.hasManyTerms() || len(s.listed) > 0 {
 		return nil
 	}
 	var restBound, bestGain float64
