@@ -31,6 +31,8 @@ type ComparedQuery struct {
 	TitleHighlights bool            `json:"title_highlights,omitzero"`
 	Attributes      []string        `json:"attributes,omitempty"`
 	Total           bool            `json:"total,omitzero"`
+	TotalLimit      int             `json:"total_limit,omitzero"`
+	FacetSample     int             `json:"facet_sample,omitzero"`
 	Facets          []string        `json:"facets,omitempty"`
 	FacetLimit      int             `json:"facet_limit,omitzero"`
 	RangeFacets     json.RawMessage `json:"range_facets,omitempty"`

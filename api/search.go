@@ -76,6 +76,8 @@ type SearchRequest struct {
 	Sort *Sort `json:"sort,omitempty"`
 	// Total requests SearchResponse.Total.
 	Total bool `json:"total,omitempty"`
+	// TotalLimit stops counting beyond this many matches, which costs far less in a large organization. It implies Total.
+	TotalLimit int `json:"total_limit,omitempty"`
 	// MinMatchingWords is the number of words that a match of OperatorOr must contain.
 	MinMatchingWords int `json:"min_matching_words,omitempty"`
 	// TitleHighlights requests Hit.TitleHighlights.
@@ -86,6 +88,8 @@ type SearchRequest struct {
 	Facets []string `json:"facets,omitempty"`
 	// FacetLimit is the number of values of each facet, and defaults to 20.
 	FacetLimit int `json:"facet_limit,omitempty"`
+	// FacetSample lets the facets and the total be estimated from a random sample of more than this many matches.
+	FacetSample int `json:"facet_sample,omitempty"`
 	// RangeFacets maps attribute names to the ranges in which all readable matches are counted. It implies Total.
 	RangeFacets map[string]RangeFacet `json:"range_facets,omitzero"`
 	// GroupBy names an attribute. All pages together then have only the first hit for each of its values, and Total counts those hits.
@@ -178,8 +182,12 @@ type SearchResponse struct {
 	Facets map[string]Facet `json:"facets,omitzero"`
 	// RangeFacets has an entry for each of SearchRequest.RangeFacets.
 	RangeFacets map[string][]RangeCount `json:"range_facets,omitzero"`
-	// TotalIsEstimate means that a split organization has too many groups for an exact Total.
+	// TotalIsEstimate means that Total is from a sample: that of SearchRequest.FacetSample, or of the many groups of a split organization.
 	TotalIsEstimate bool `json:"total_is_estimate,omitzero"`
+	// TotalIsLowerBound means that Total is SearchRequest.TotalLimit, and more documents match.
+	TotalIsLowerBound bool `json:"total_is_lower_bound,omitzero"`
+	// FacetsAreEstimates means that Facets and RangeFacets are from a sample, and may lack rare values.
+	FacetsAreEstimates bool `json:"facets_are_estimates,omitzero"`
 	// Profile is set if it was requested.
 	Profile *SearchProfile `json:"profile,omitzero"`
 }

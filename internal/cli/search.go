@@ -49,8 +49,10 @@ func (f *searchFlags) registerFlags(command *cobra.Command) {
 	flags.BoolVar(&f.isThenDescending, "then-descending", false, "reverse the order of --then")
 	flags.StringVar(&request.GroupBy, "group-by", "", "print one hit for each value of this `ATTRIBUTE`")
 	flags.BoolVar(&request.Total, "total", false, "count the hits on all pages")
+	flags.IntVar(&request.TotalLimit, "total-limit", 0, "count the hits up to this `NUMBER`, which is faster than --total")
 	flags.StringArrayVar(&request.Facets, "facet", nil, "count the matches by the values of this `ATTRIBUTE`; may be repeated")
 	flags.IntVar(&request.FacetLimit, "facet-limit", 20, "number of values of each facet")
+	flags.IntVar(&request.FacetSample, "facet-sample", 0, "estimate facets from a sample of at least this `NUMBER` of matches")
 	flags.StringVar(&f.rangeFacetsJSON, "range-facets", "", "count the matches by dates or ranges, as `JSON`")
 }
 
@@ -230,7 +232,9 @@ func formatRange(bounds client.Range) string {
 
 func formatSearchSummary(request *client.SearchRequest, response *client.SearchResponse) table {
 	count := fmt.Sprint(len(response.Hits))
-	if response.TotalIsEstimate {
+	if response.TotalIsLowerBound {
+		count += fmt.Sprintf(" of over %d", *response.Total)
+	} else if response.TotalIsEstimate {
 		count += fmt.Sprintf(" of about %d", *response.Total)
 	} else if response.Total != nil {
 		count += fmt.Sprintf(" of %d", *response.Total)
@@ -241,6 +245,9 @@ func formatSearchSummary(request *client.SearchRequest, response *client.SearchR
 	rows := table{{"Hits", count}, {"Generation", response.Generation}}
 	if response.CorrectedQuery != "" {
 		rows = append(rows, []string{"Corrected query", escapeText(response.CorrectedQuery)})
+	}
+	if response.FacetsAreEstimates {
+		rows = append(rows, []string{"Facets", "estimated from a sample"})
 	}
 	if response.Stale {
 		rows = append(rows, []string{"Stale", "recently written documents may be missing"})

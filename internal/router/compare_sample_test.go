@@ -35,6 +35,7 @@ func TestComparisonRepeatsEveryFieldOfSampledSearch(t *testing.T) {
 		`"query": "printer \ud83d", "syntax": "plain", "snippets": false, "passages": 3, "title_highlights": true`,
 		`"query": " ", "syntax": "plain", "operator": "and", "filter": {"id":9007199254740993}`,
 		`"query": "printer", "group_by": "ticket", "limit": 25, "attributes": ["status"], "total": true`,
+		`"query": "printer", "facets": ["status"], "facet_sample": 500, "total_limit": 100`,
 		`"query": "printer", "facets": ["status"], "facet_limit": 5, "range_facets": {"id": {"ranges": [{"gte": 9007199254740993}]}}`,
 	} {
 		f := startFixture(t, &fakeNode{})

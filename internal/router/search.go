@@ -33,6 +33,8 @@ type searchRequestJSON struct {
 	Generation       *string                   `json:"generation"`
 	Sort             *sortJSON                 `json:"sort"`
 	FacetLimit       *int64                    `json:"facet_limit"`
+	TotalLimit       *int64                    `json:"total_limit"`
+	FacetSample      *int64                    `json:"facet_sample"`
 	GroupBy          *string                   `json:"group_by"`
 	RangeFacets      map[string]rangeFacetJSON `json:"range_facets"`
 	MinMatchingWords *int64                    `json:"min_matching_words"`
@@ -90,7 +92,7 @@ func formatSearchReply(s *server, x *exchange, query *pb.SearchRequest, reply *p
 		result.CorrectedQuery = parser.FormatCorrectedQuery(query, reply.Statistics.GetExpansion())
 	}
 	if query.CountTotal {
-		result.Total, result.TotalIsEstimate = new(int64(reply.Total)), reply.IsTotalEstimated
+		result.setTotal(query, reply)
 	}
 	if result.RangeFacets, err = formatRangeFacets(query, reply.RangeCounts); err != nil {
 		return nil, err

@@ -19,6 +19,7 @@ const (
 	maxAttributeNames = 50
 	maxFacetCount     = 10
 	defaultFacetLimit = 20
+	maxSampleSize     = 1_000_000_000
 )
 
 func validateAttributeNames(field string, names []string, maxCount int) error {
@@ -84,6 +85,9 @@ func (body *searchRequestJSON) setListOptions(query *pb.SearchRequest) error {
 	query.Attributes, query.Facets, query.FacetLimit = body.Attributes, body.Facets, uint32(facetLimit)
 	query.CountTotal, query.TitleHighlights = body.Total || len(body.Facets) > 0, body.TitleHighlights
 	query.MinMatchingWords = uint32(getValue(body.MinMatchingWords))
+	if err := body.setCountLimits(query); err != nil {
+		return err
+	}
 	if query.GroupBy = getValue(body.GroupBy); body.GroupBy != nil {
 		if err := identifier.Validate("group_by", query.GroupBy); err != nil {
 			return err
@@ -91,6 +95,31 @@ func (body *searchRequestJSON) setListOptions(query *pb.SearchRequest) error {
 	}
 	return cmp.Or(
 		validateAttributeNames("attributes", body.Attributes, maxAttributeNames), validateAttributeNames("facets", body.Facets, maxFacetCount))
+}
+
+// setCountLimits sets the fields of query that let partitions count a sample. A sample that exceeds total_limit proves the limit reached.
+func (body *searchRequestJSON) setCountLimits(query *pb.SearchRequest) error {
+	for i, count := range [...]*int64{body.TotalLimit, body.FacetSample} {
+		if count != nil && (*count < 1 || *count > maxSampleSize) {
+			return newInvalidError("%s is %d, expected 1 to %d", [...]string{"total_limit", "facet_sample"}[i], *count, maxSampleSize)
+		}
+	}
+	query.TotalLimit, query.CountTotal = uint32(getValue(body.TotalLimit)), query.CountTotal || body.TotalLimit != nil
+	if hasFacets := len(body.Facets)+len(body.RangeFacets) > 0; hasFacets && body.FacetSample != nil {
+		query.MinSampleSize = max(uint32(*body.FacetSample), query.TotalLimit) + 1
+	} else if !hasFacets && body.TotalLimit != nil {
+		query.MinSampleSize = query.TotalLimit + 1
+	}
+	return nil
+}
+
+// setTotal sets the total, and the fields that say which counts are not exact.
+func (r *searchResponseJSON) setTotal(query *pb.SearchRequest, reply *pb.SearchResponse) {
+	r.Total, r.TotalIsEstimate = new(int64(reply.Total)), reply.IsTotalEstimated || reply.IsSampled
+	if query.TotalLimit != 0 && reply.Total > uint64(query.TotalLimit) {
+		*r.Total, r.TotalIsLowerBound, r.TotalIsEstimate = int64(query.TotalLimit), true, reply.IsTotalEstimated
+	}
+	r.FacetsAreEstimates = reply.IsSampled && len(query.Facets)+len(query.RangeFacets) > 0
 }
 
 // formatFacets takes a facet for each of query.Facets.

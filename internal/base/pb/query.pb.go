@@ -425,6 +425,10 @@ type SearchRequest struct {
 	GroupBy string `protobuf:"bytes,115,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
 	// Only with count_total.
 	RangeFacets []*RangeFacet `protobuf:"bytes,116,rep,name=range_facets,json=rangeFacets,proto3" json:"range_facets,omitempty"`
+	// If not 0, a partition may estimate its total and facets from a uniform sample of at least this many of its matches.
+	MinSampleSize uint32 `protobuf:"varint,150,opt,name=min_sample_size,json=minSampleSize,proto3" json:"min_sample_size,omitempty"`
+	// The highest total that the router shows, or 0. Nodes ignore it.
+	TotalLimit uint32 `protobuf:"varint,151,opt,name=total_limit,json=totalLimit,proto3" json:"total_limit,omitempty"`
 	// If not 0, an answer that counts groups has a group_sample of about this many hashes at most.
 	MaxSampledGroups uint32 `protobuf:"varint,117,opt,name=max_sampled_groups,json=maxSampledGroups,proto3" json:"max_sampled_groups,omitempty"`
 	// The cluster version by whose rules every replica parses, scores and sorts: that of the router's map at the first page. 0 means 1.
@@ -668,6 +672,20 @@ func (x *SearchRequest) GetRangeFacets() []*RangeFacet {
 		return x.RangeFacets
 	}
 	return nil
+}
+
+func (x *SearchRequest) GetMinSampleSize() uint32 {
+	if x != nil {
+		return x.MinSampleSize
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetTotalLimit() uint32 {
+	if x != nil {
+		return x.TotalLimit
+	}
+	return 0
 }
 
 func (x *SearchRequest) GetMaxSampledGroups() uint32 {
@@ -1070,6 +1088,8 @@ type SearchResponse struct {
 	GroupSample *GroupSample `protobuf:"bytes,116,opt,name=group_sample,json=groupSample,proto3" json:"group_sample,omitempty"`
 	// Set by the coordinator.
 	IsTotalEstimated bool `protobuf:"varint,117,opt,name=is_total_estimated,json=isTotalEstimated,proto3" json:"is_total_estimated,omitempty"`
+	// total and the counts of the facets are estimates, and at least min_sample_size documents match.
+	IsSampled bool `protobuf:"varint,150,opt,name=is_sampled,json=isSampled,proto3" json:"is_sampled,omitempty"`
 	// Only in the reply to Score, at or after the last write to each document in total.
 	CountTimestamp uint64 `protobuf:"fixed64,14,opt,name=count_timestamp,json=countTimestamp,proto3" json:"count_timestamp,omitempty"`
 	// A match may be missing because of max_write_timestamp.
@@ -1240,6 +1260,13 @@ func (x *SearchResponse) GetGroupSample() *GroupSample {
 func (x *SearchResponse) GetIsTotalEstimated() bool {
 	if x != nil {
 		return x.IsTotalEstimated
+	}
+	return false
+}
+
+func (x *SearchResponse) GetIsSampled() bool {
+	if x != nil {
+		return x.IsSampled
 	}
 	return false
 }
@@ -2389,7 +2416,7 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"descending\x18\x02 \x01(\bR\n" +
 	"descending\x12&\n" +
-	"\x04then\x18\x03 \x01(\v2\x12.genswitch.v1.SortR\x04then\"\x9f\t\n" +
+	"\x04then\x18\x03 \x01(\v2\x12.genswitch.v1.SortR\x04then\"\xea\t\n" +
 	"\rSearchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
@@ -2427,7 +2454,10 @@ const file_query_proto_rawDesc = "" +
 	"filterTime\x12\x1c\n" +
 	"\ttime_zone\x18\x8c\x01 \x01(\tR\btimeZone\x12\x19\n" +
 	"\bgroup_by\x18s \x01(\tR\agroupBy\x12;\n" +
-	"\frange_facets\x18t \x03(\v2\x18.genswitch.v1.RangeFacetR\vrangeFacets\x12,\n" +
+	"\frange_facets\x18t \x03(\v2\x18.genswitch.v1.RangeFacetR\vrangeFacets\x12'\n" +
+	"\x0fmin_sample_size\x18\x96\x01 \x01(\rR\rminSampleSize\x12 \n" +
+	"\vtotal_limit\x18\x97\x01 \x01(\rR\n" +
+	"totalLimit\x12,\n" +
 	"\x12max_sampled_groups\x18u \x01(\rR\x10maxSampledGroups\x12#\n" +
 	"\rquery_version\x18| \x01(\rR\fqueryVersion\x12\x1f\n" +
 	"\vlists_terms\x18\x18 \x01(\bR\n" +
@@ -2466,7 +2496,7 @@ const file_query_proto_rawDesc = "" +
 	"\x05group\x18s \x01(\x06R\x05group\"7\n" +
 	"\x05Facet\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xd9\t\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xf9\t\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -2487,7 +2517,9 @@ const file_query_proto_rawDesc = "" +
 	"\x06facets\x18\r \x03(\v2\x13.genswitch.v1.FacetR\x06facets\x12<\n" +
 	"\frange_counts\x18s \x03(\v2\x19.genswitch.v1.RangeCountsR\vrangeCounts\x12<\n" +
 	"\fgroup_sample\x18t \x01(\v2\x19.genswitch.v1.GroupSampleR\vgroupSample\x12,\n" +
-	"\x12is_total_estimated\x18u \x01(\bR\x10isTotalEstimated\x12'\n" +
+	"\x12is_total_estimated\x18u \x01(\bR\x10isTotalEstimated\x12\x1e\n" +
+	"\n" +
+	"is_sampled\x18\x96\x01 \x01(\bR\tisSampled\x12'\n" +
 	"\x0fcount_timestamp\x18\x0e \x01(\x06R\x0ecountTimestamp\x12.\n" +
 	"\x13omits_recent_writes\x18\x0f \x01(\bR\x11omitsRecentWrites\x128\n" +
 	"\x18omits_awaiting_documents\x18\x15 \x01(\bR\x16omitsAwaitingDocuments\x12'\n" +

@@ -188,6 +188,8 @@ func (m *SearchRequest) CloneVT() *SearchRequest {
 	r.FilterTime = m.FilterTime
 	r.TimeZone = m.TimeZone
 	r.GroupBy = m.GroupBy
+	r.MinSampleSize = m.MinSampleSize
+	r.TotalLimit = m.TotalLimit
 	r.MaxSampledGroups = m.MaxSampledGroups
 	r.QueryVersion = m.QueryVersion
 	r.ListsTerms = m.ListsTerms
@@ -374,6 +376,7 @@ func (m *SearchResponse) CloneVT() *SearchResponse {
 	r.Node = m.Node.CloneVT()
 	r.GroupSample = m.GroupSample.CloneVT()
 	r.IsTotalEstimated = m.IsTotalEstimated
+	r.IsSampled = m.IsSampled
 	r.CountTimestamp = m.CountTimestamp
 	r.OmitsRecentWrites = m.OmitsRecentWrites
 	r.OmitsAwaitingDocuments = m.OmitsAwaitingDocuments
@@ -1119,6 +1122,12 @@ func (this *SearchRequest) EqualVT(that *SearchRequest) bool {
 	if this.TimeZone != that.TimeZone {
 		return false
 	}
+	if this.MinSampleSize != that.MinSampleSize {
+		return false
+	}
+	if this.TotalLimit != that.TotalLimit {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1427,6 +1436,9 @@ func (this *SearchResponse) EqualVT(that *SearchResponse) bool {
 		return false
 	}
 	if this.IsTotalEstimated != that.IsTotalEstimated {
+		return false
+	}
+	if this.IsSampled != that.IsSampled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2345,6 +2357,20 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TotalLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TotalLimit))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.MinSampleSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinSampleSize))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.TimeZone) > 0 {
 		i -= len(m.TimeZone)
 		copy(dAtA[i:], m.TimeZone)
@@ -2981,6 +3007,18 @@ func (m *SearchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSampled {
+		i--
+		if m.IsSampled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.IsTotalEstimated {
 		i--
@@ -4502,6 +4540,12 @@ func (m *SearchRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MinSampleSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinSampleSize))
+	}
+	if m.TotalLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TotalLimit))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4743,6 +4787,9 @@ func (m *SearchResponse) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsTotalEstimated {
+		n += 3
+	}
+	if m.IsSampled {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7013,6 +7060,44 @@ func (m *SearchRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.TimeZone = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinSampleSize", wireType)
+			}
+			m.MinSampleSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinSampleSize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalLimit", wireType)
+			}
+			m.TotalLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TotalLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8633,6 +8718,26 @@ func (m *SearchResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsTotalEstimated = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSampled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSampled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

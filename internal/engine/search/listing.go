@@ -34,9 +34,20 @@ func (l *Lookup) FindMatches(ctx context.Context, options Options, acceptsEach b
 
 // addOrdinals adds the ordinal of each of documents to ordinals.
 func (m *membership) addOrdinals(ordinals, documents documentSet) {
-	byDocument := m.ordinals
-	for document := range documents.ListBits {
-		ordinals.AddBit(uint32(byDocument[document]))
+	const wordsPerBatch = 16
+	var buffer [64 * wordsPerBatch]uint32
+	for first := 0; first < len(documents); first += wordsPerBatch {
+		batch, byDocument := buffer[:0], m.ordinals[64*first:]
+		for document := range documents[first:min(first+wordsPerBatch, len(documents))].ListBits {
+			batch = append(batch, document)
+		}
+		// In a loop of their own, the cache misses overlap.
+		for i, document := range batch {
+			batch[i] = uint32(byDocument[document])
+		}
+		for _, ordinal := range batch {
+			ordinals.AddBit(ordinal)
+		}
 	}
 }
 

@@ -115,6 +115,11 @@ func viewBytes[T any](values []T) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), len(values)*int(unsafe.Sizeof(*new(T))))
 }
 
+// PrefetchElements starts loading the element of values at each of indexes.
+func PrefetchElements[T any](values []T, indexes []uint32) {
+	prefetchIndexed((*byte)(unsafe.Pointer(unsafe.SliceData(values))), indexes, 0, uint(unsafe.Sizeof(*new(T))))
+}
+
 // Prefetch starts loading the start of l.
 func (l *PositionList) Prefetch() {
 	Prefetch(l.data[:(uint(l.lowOffset)+uint(l.count)*uint(l.lowWidth))/8+kernelPadding])

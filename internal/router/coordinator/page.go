@@ -23,7 +23,7 @@ func (s *Search) mergeAnswers(parts []*part) *pb.SearchResponse {
 		page.Stale = page.Stale || p.answer.Stale || p.answer.OmitsRecentWrites || p.answer.OmitsAwaitingDocuments
 		page.HasMore = page.HasMore || p.answer.HasMore
 		page.MinScore = max(page.MinScore, p.answer.MinScore)
-		page.Total += p.answer.Total
+		page.Total, page.IsSampled = page.Total+p.answer.Total, page.IsSampled || p.answer.IsSampled
 	}
 	slices.SortFunc(page.Hits, document.CompareHits)
 	if s.query.GroupBy != "" {

@@ -41,6 +41,27 @@ func checkRandomLists(t *testing.T, org *organization) {
 		hitCount += checkListPages(t, org, request, lists.ComputeAnswer(&request, matches))
 	}
 	require.Greater(t, hitCount, documentCount)
+	checkLimitedCounts(t, org, documentCount-documentCount/10)
+}
+
+func checkLimitedCounts(t *testing.T, org *organization, readableCount int) {
+	type counts struct {
+		total                                  int
+		isLowerBound, isEstimate, hasEstimates bool
+	}
+	search := func(totalLimit, facetSample int, facets ...string) counts {
+		response := org.searchUntilFresh(org.api, client.SearchRequest{Query: "*", User: readerUser, TotalLimit: totalLimit, FacetSample: facetSample, Facets: facets})
+		return counts{int(*response.Total), response.TotalIsLowerBound, response.TotalIsEstimate, response.FacetsAreEstimates}
+	}
+	require.Equal(t, counts{total: readableCount}, search(readableCount, 0))
+	require.Equal(t, counts{total: readableCount}, search(0, readableCount, "ticket"))
+	require.Equal(t, counts{total: readableCount - 1, isLowerBound: true}, search(readableCount-1, 0))
+	require.Equal(t, counts{total: 20, isLowerBound: true}, search(20, 0))
+	require.Equal(t, counts{total: 20, isLowerBound: true}, search(20, 0, "ticket"))
+	require.Equal(t, counts{total: 20, isLowerBound: true, hasEstimates: true}, search(20, 50, "ticket"))
+	estimated := search(0, 50, "ticket")
+	require.Equal(t, counts{total: estimated.total, isEstimate: true, hasEstimates: true}, estimated)
+	require.InEpsilon(t, readableCount, estimated.total, 0.75)
 }
 
 func checkListPages(t *testing.T, org *organization, request client.SearchRequest, expected lists.Answer) (hitCount int) {
@@ -108,10 +129,12 @@ func checkInvalidLists(t *testing.T, org *organization) {
 		"range_facets.created.ranges has 101 elements":                   buildRequest(client.RangeFacet{Ranges: make([]client.Range, 101)}),
 		"range_facets.created.ranges[0] is an empty object, expected gt": buildRequest(client.RangeFacet{Ranges: make([]client.Range, 1)}),
 		"range_facets.created.ranges[0].lt: the bounds of a range":       buildRequest(client.RangeFacet{Ranges: []client.Range{{GT: 1, LT: "now"}}}),
-		`time_zone is "Berlin"`:                                          {TimeZone: "Berlin"},
-		"sort.then.order":                                                {Sort: &client.Sort{Attribute: "a", Then: &client.Sort{Attribute: "b", Order: "up"}}},
-		"at most two attributes":                                         {Sort: &client.Sort{Attribute: "a", Then: &client.Sort{Attribute: "b", Then: &client.Sort{Attribute: "c"}}}},
-		"group_by":                                                       {Cursor: org.searchUntilFresh(org.api, grouped).NextCursor},
+		"total_limit is -1":          {TotalLimit: -1},
+		"facet_sample is 2000000000": {FacetSample: 2e9},
+		`time_zone is "Berlin"`:      {TimeZone: "Berlin"},
+		"sort.then.order":            {Sort: &client.Sort{Attribute: "a", Then: &client.Sort{Attribute: "b", Order: "up"}}},
+		"at most two attributes":     {Sort: &client.Sort{Attribute: "a", Then: &client.Sort{Attribute: "b", Then: &client.Sort{Attribute: "c"}}}},
+		"group_by":                   {Cursor: org.searchUntilFresh(org.api, grouped).NextCursor},
 	} {
 		request.Query, request.User = "*", readerUser
 		_, err := org.api.Search(org.ctx, org.name, request)

@@ -10,6 +10,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
 
@@ -18,7 +19,9 @@ const (
 	minCachedDocuments = 256
 	// Computing fewer than minCachedCells cells of a block costs less than finding it in the cache and bringing it up to date.
 	minCachedCells = 8
-	wordsPerBlock  = catalog.BlockSize / 64
+	// The processor's own prefetcher does not follow the reads of up to maxPrefetchedCells cells of a block.
+	maxPrefetchedCells = 512
+	wordsPerBlock      = catalog.BlockSize / 64
 	// workPerPayloadByte is in the units of search.Lookup.AddWork, of which reading a cached cell takes one.
 	workPerPayloadByte = 2
 )
@@ -74,6 +77,18 @@ type columnBlock struct {
 	first catalog.Ordinal
 	// words aliases the set. Only the cells of its documents are valid.
 	words, cells []uint64
+}
+
+// prefetchCells starts loading the cells of b's documents, each of which would otherwise be a cache miss of its own.
+func (b *columnBlock) prefetchCells() {
+	var buffer [maxPrefetchedCells]uint32
+	offsets := buffer[:0]
+	for i, word := range b.words {
+		for ; word != 0; word &= word - 1 {
+			offsets = append(offsets, uint32(64*i)+uint32(getLowestBit(word)))
+		}
+	}
+	segment.PrefetchElements(b.cells, offsets)
 }
 
 func (b columnBlock) findMaxCell() (maxCell uint64) {
@@ -162,7 +177,9 @@ func (r *columnReader) yieldBlock(c column, block columnBlock, documentCount int
 		cached.lockAtView(r.view, index)
 		if bitset.From(cached.validity.Words[:]).IsSuperSet(bitset.From(block.words)) {
 			defer cached.mutex.Unlock()
-			block.cells = cached.cells
+			if block.cells = cached.cells; documentCount <= maxPrefetchedCells {
+				block.prefetchCells()
+			}
 			return yield(block)
 		}
 		// Computing cells passes checkpoints, which may wait, so it happens in a copy.

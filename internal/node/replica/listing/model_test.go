@@ -210,6 +210,7 @@ func (s modelState) checkRandomRequest(t *testing.T, random *rand.Rand) (hitCoun
 	}
 	matches, pinned := s.listMatches(request.Query, principals, pinnedID)
 	expected, converted := lists.ComputeAnswer(&request, matches), convertRequest(t, &request)
+	converted.MinSampleSize = []uint32{0, 0, 3, 60}[len(matches)%4]
 	for page := 0; page < 3 && hitCount == page*request.Limit; page++ {
 		hits, answer, err := s.findHits(t, converted, principals, pinned)
 		require.NoError(t, err)
@@ -222,7 +223,9 @@ func (s modelState) checkRandomRequest(t *testing.T, random *rand.Rand) (hitCoun
 		}
 		slices.Sort(groups)
 		require.NoError(t, reference.CompareSortedHits(expected.Hits[hitCount:], convertHits(hits), request.Limit), "page %d of %v", page, converted)
-		if hitCount += len(hits); request.Total {
+		if hitCount += len(hits); answer.IsSampled {
+			checkEstimates(t, converted, expected, answer)
+		} else if request.Total {
 			s.checkCounts(t, converted, expected, answer)
 		}
 	}

@@ -45,6 +45,8 @@ type matchList struct {
 	columnReader
 	matcher *catalog.Matcher
 	matches bitset.BitSet
+	// While matches is a sample, the matches of the query are among accepted, unchecked and those that have been rejected.
+	accepted, unchecked bitset.BitSet
 	// These are buffers.
 	undecided       bitset.BitSet
 	tiesByKey       [2][maxKeyPartCount]bitset.BitSet
@@ -77,16 +79,20 @@ func (s *Search) FindHits(ctx context.Context, options search.Options, answer *p
 		options.ListCandidates = l.listCandidates
 		return s.Lookup.Search(ctx, options)
 	}
-	if err := l.findMatches(ctx, options); err != nil {
+	shift, err := l.findMatches(ctx, options)
+	if err == nil && s.Request.CountTotal {
+		err = l.countMatches(answer)
+		scaleCounts(answer, shift)
+	}
+	if err != nil || l.matches.None() {
 		return nil, err
-	}
-	if s.Request.CountTotal {
-		if err := l.countMatches(answer); err != nil {
-			return nil, err
+	} else if shift > 0 && isRanked && l.unchecked.Any() {
+		options.ListCandidates = l.listCandidates
+		return s.Lookup.Search(ctx, options)
+	} else if shift > 0 {
+		if l.completeMatches(options.Limit); l.err != nil {
+			return nil, l.err
 		}
-	}
-	if l.matches.None() {
-		return nil, nil
 	}
 	if !isRanked && (s.Request.Sort != nil || options.Pinned == nil) {
 		options.FillPage = func(page search.Page) error { return l.fillPage(page, options.Limit) }
@@ -115,16 +121,44 @@ func (s *Search) setOptions(options *search.Options, matcher *catalog.Matcher, a
 	}
 }
 
-// findMatches sets l.matches to those that options.Accept accepts.
-func (l *matchList) findMatches(ctx context.Context, options search.Options) error {
+// findMatches sets l.matches to those that options.Accept accepts, within the sample with the returned shift.
+func (l *matchList) findMatches(ctx context.Context, options search.Options) (shift int, err error) {
 	acceptsEach := l.IsIndexStale || l.MaxWriteTimestamp != 0 || l.Filter.CountConditions() > maxColumnConditions ||
 		l.Documents.GetOrdinalCount() < minCachedDocuments
 	if err := l.Lookup.FindMatches(ctx, options, acceptsEach, &l.matches); err != nil || acceptsEach {
-		return err
+		return 0, err
 	}
-	l.Filter.RetainMatches(&l.matches, l.retainByCondition)
-	l.retainReadable()
-	return l.err
+	if minSize := l.getMinSampleSize(options.Limit); minSize > 0 {
+		shift = l.selectSample(l.checkSample(minSize), minSize)
+	} else {
+		l.retainAccepted()
+	}
+	return shift, l.err
+}
+
+// retainAccepted removes the matches that fail the filter, or that the subject cannot read.
+func (l *matchList) retainAccepted() {
+	// A pass over a column costs at least as much as checking one document in documentsPerCheck.
+	const documentsPerCheck, batchSize = 128, 256
+	if int(l.matches.Count())*documentsPerCheck > int(l.Documents.GetOrdinalCount())*(1+l.Filter.CountConditions()) {
+		l.Filter.RetainMatches(&l.matches, l.retainByCondition)
+		l.retainReadable()
+		return
+	}
+	for last, batch := l.matches.NextSetMany(0, make([]uint, batchSize)); len(batch) > 0; last, batch = l.matches.NextSetMany(last+1, batch) {
+		l.representatives = l.representatives[:0]
+		for _, ordinal := range batch {
+			l.representatives = append(l.representatives, catalog.Ordinal(ordinal))
+		}
+		catalog.PrefetchDocuments(l.Documents, l.representatives)
+		for _, ordinal := range l.representatives {
+			_, textTimestamp := l.Documents.GetIdentity(ordinal)
+			l.matches.SetTo(uint(ordinal), l.matcher.Accept(ordinal, textTimestamp))
+			if l.addDocumentWork(ordinal); l.err != nil {
+				return
+			}
+		}
+	}
 }
 
 // newGroupReader returns search.Options.GetGroup. That reads the whole column once single documents have cost as much, as they

@@ -27,7 +27,7 @@ const (
 // keys, and is read only for the documents that the earlier parts leave tied.
 type pageFiller struct {
 	*matchList
-	page   search.Page
+	page   *search.Page
 	limit  int
 	name   string
 	order  attribute.SortOrder
@@ -40,6 +40,12 @@ type pageFiller struct {
 	firstKey, joinedKey []byte
 }
 
+// newPageFiller returns the filler for the first attribute of a sort, or with an index of 1 for the second.
+func (l *matchList) newPageFiller(sort *pb.Sort, index int, page *search.Page, limit int) *pageFiller {
+	return &pageFiller{matchList: l, page: page, limit: limit, name: sort.Attribute, order: attribute.SortOrder{IsDescending: sort.Descending},
+		values: l.Documents.NewAttributeReader(sort.Attribute), ties: &l.tiesByKey[index]}
+}
+
 // fillPage is search.Options.FillPage. It overwrites l.matches.
 func (l *matchList) fillPage(page search.Page, limit int) error {
 	sort := l.Request.Sort
@@ -47,13 +53,9 @@ func (l *matchList) fillPage(page search.Page, limit int) error {
 		page.OfferTies(nil, &l.matches)
 		return nil
 	}
-	newFiller := func(sort *pb.Sort, index int) *pageFiller {
-		return &pageFiller{matchList: l, page: page, limit: limit, name: sort.Attribute, order: attribute.SortOrder{IsDescending: sort.Descending},
-			values: l.Documents.NewAttributeReader(sort.Attribute), ties: &l.tiesByKey[index]}
-	}
-	f := newFiller(sort, 0)
+	f := l.newPageFiller(sort, 0, &page, limit)
 	if f.afterKey = l.Request.After.GetSortKey(); sort.Then != nil {
-		f.second = newFiller(sort.Then, 1)
+		f.second = l.newPageFiller(sort.Then, 1, &page, limit)
 		f.afterKey, f.second.afterKey = attribute.SplitSortKeys(f.afterKey)
 	}
 	f.offerInOrder(&l.matches, 0, f.afterKey)

@@ -7,7 +7,7 @@ import {readJsonObject} from "./fields.js";
  * @typedef {{sort?: {attribute: string, order?: string}, group_by?: string, facets?: string[], range_facets?: object}} ListOptions
  * @typedef {{distinct_count: number, values: {value: unknown, count: number}[]}} Facet
  * @typedef {{range: Record<string, unknown>, count: number}} RangeCount
- * @typedef {{facets?: Record<string, Facet>, range_facets?: Record<string, RangeCount[]>}} Counts
+ * @typedef {{facets?: Record<string, Facet>, range_facets?: Record<string, RangeCount[]>, facets_are_estimates?: boolean}} Counts
  */
 
 /** @type {Record<string, string>} */

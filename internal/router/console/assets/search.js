@@ -12,13 +12,15 @@ import {clearFieldErrors, readJsonObject, readText, rejectNamedField} from "./fi
  * @typedef {{text: string, start: number, end: number, score: number}} Passage
  * @typedef {{id: string, version: unknown, score: number, title: string, snippet: string, highlights: [number, number][], passages?: Passage[],
  *   attributes?: Record<string, unknown>}} Hit
- * @typedef {{generation: string, stale: boolean, corrected_query?: string, total: number, total_is_estimate?: boolean,
+ * @typedef {{generation: string, stale: boolean, corrected_query?: string, total: number, total_is_estimate?: boolean, total_is_lower_bound?: boolean,
  *   hits: Hit[]} & import("./facets.js").Counts} Answer
  * @typedef {{term: string, tf: number, df: number, idf: number, score: number}} TermScore
  */
 
 const QUERY_FIELDS = /** @type {const} */ (["org", "user", "query", "syntax", "operator", "typos", "filter"]);
 const MAX_QUERY_FILE_BYTES = 16 << 20;
+/** Beyond this many matches, the total is a lower bound and the facets are estimates. */
+const MAX_COUNTED_MATCHES = 10_000;
 /** Half of the last digit that is shown. */
 const SCORE_TOLERANCE = 0.0005;
 
@@ -128,7 +130,8 @@ function showResults(getQuery) {
     findElement("#synonyms-error").replaceChildren();
     const [names, query] = [takeSelectedGenerations("#results"), getQuery()];
     const {org, user, query: text, syntax, operator, typos, passages, filter, sort, group_by, facets, range_facets, min_matching_words} = query;
-    const body = {user, query: text, syntax, operator, typos, passages, filter, sort, group_by, facets, range_facets, min_matching_words, total: true};
+    const body = {user, query: text, syntax, operator, typos, passages, filter, sort, group_by, facets, range_facets, min_matching_words,
+      total_limit: MAX_COUNTED_MATCHES, facet_sample: MAX_COUNTED_MATCHES};
     const attributes = group_by ? [group_by] : undefined;
     const outcomes = await Promise.allSettled(names.map((generation) => callApi("POST", ["orgs", org, "search"], {...body, attributes, generation})));
     const errors = outcomes.flatMap((outcome) => outcome.status === "rejected" ? [outcome.reason] : []);
@@ -149,8 +152,8 @@ function showResults(getQuery) {
  */
 function createHitList(query, answer, otherAnswer) {
   const {generation, stale, total, hits} = answer;
-  const count = total > hits.length ? `Top ${hits.length} of ${answer.total_is_estimate ? "about " : ""}${total.toLocaleString("en")}` : `${total} ${total === 1 ? "hit" : "hits"}`;
-  const notes = [count, answer.corrected_query && `corrected to ${answer.corrected_query}`,
+  const count = total > hits.length ? `Top ${hits.length} of ${answer.total_is_lower_bound ? "over " : answer.total_is_estimate ? "about " : ""}${total.toLocaleString("en")}` : `${total} ${total === 1 ? "hit" : "hits"}`;
+  const notes = [count, answer.facets_are_estimates && "facets are estimates", answer.corrected_query && `corrected to ${answer.corrected_query}`,
     query.filter && `filter ${JSON.stringify(query.filter)}`, query.sort && `sorted by ${query.sort.attribute}`,
     query.group_by && `grouped by ${query.group_by}`, query.min_matching_words && `min_matching_words ${query.min_matching_words}`, stale && "stale"];
   const heading = createElement("div", {className: "heading"}, createElement("h3", {}, generation), createNote(notes.filter(Boolean).join(" · ")));
