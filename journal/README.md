@@ -96,6 +96,8 @@ are those of the commit and machine that an entry describes.
 | [One round](one-round.md) | Can a split organization's search take one round? |
 | [Witnesses](witnesses.md) | Can a search do without its read barrier? |
 | [Goodput](overload-goodput.md) | What keeps goodput up under overload, and searches fast beside an import? |
+| [Search scheduling](search-scheduling.md) | Which search runs next on a busy node, and which one is refused? |
+| [Degraded requests](degraded-requests.md) | Why were requests stale or refused while the cluster had idle cores? |
 | [Edit costs](edit-costs.md) | What do an edit and a hit cost in a replica, and why is there no mutable tail? |
 | [Bulk window](bulk-window.md) | Why did a bulk load leave the cores idle? |
 | [Load rounds](load-rounds.md) | How does a bulk load build its final segments once? |

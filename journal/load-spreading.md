@@ -74,6 +74,8 @@ Equal weights for all samples hid it too: one probe stands for all reads of a st
 
 ## The queue beside an idle core
 
+[Spare processors](search-scheduling.md) have replaced the rule of this section.
+
 A node with 8 cores let one organization hold 6 slots, to leave a thread for the network poller. A slot is held in wall time, also while its thread waits in the kernel's run queue.
 The busiest node held an estimated 6.7 slots for 2.5 cores of searching. At the full load a partition of the largest organization needed about 7 cores, on one node, and each of its queries needs every partition. So it alone was refused.
 Why the guest's kernel left a core idle beside waiting threads is not known.
@@ -102,7 +104,7 @@ On a quiet machine of 32 cores, with three alternating runs and no violation. Ce
 
 On two cores of a busy machine, `queries` gave revocations a p99 of 0.9, 1.0 and 0.7 s with dabfccc8, and **1.5, 2.7** and 0.5 s with b87585bc. Queries and edits were as late, so the wait is probably in the router or the generator.
 Those runs neither show nor exclude a regression. 
-**Three alternating runs on a quiet machine show a regression, whose cause is unknown.** The command was `bench overload --profile small --cores 4 --scenarios queries,mixed --duration 10s --warm-up 2s --serve 3s`.
+**Three alternating runs on a quiet machine showed a regression,** [which was in the router](overload-goodput.md#reading-before-refusing). The command was `bench overload --profile small --cores 4 --scenarios queries,mixed --duration 10s --warm-up 2s --serve 3s`.
 
 | Revocation p99, s | dabfccc8 | 92ff0ff4 |
 | --- | --- | --- |
@@ -113,7 +115,7 @@ The scheduler was the first guess. With four clusters side by side, two runs eac
 That is noise, and restoring them fixes nothing. The routers' earlier hedges and the client's choice of routers were not tried.
 
 `hot` with `--documents 400000 --traffic-cores 72` overloads three nodes of two cores. In six runs, **1.5 to 29% of all requests were stale,** and some broke the guard on the visibility of edits. No run with the old scheduler had that load.
-The inferred cause is that searches on both cores starve the indexing workers, which have a low priority. So no slice starts beyond three quarters within 1 s of a stale view. **That change has only a unit test.**
+The inferred cause is that searches on both cores starve the indexing workers, which have a low priority. So no slice starts beyond three quarters within 1 s of a stale view. That was a wrong guess, and the rule is gone: [edits counted as a bulk load](degraded-requests.md).
 
 ## 100 machines
 

@@ -84,6 +84,32 @@ One run of `overload` on d84ecc23, under `perf record`. Its generator shared fou
 So revocations are late while the loop does not run, and new connections reach the HTTP server. Only the loop's goroutine can stop `forwardNewConnections`, and each forwarded connection starts a goroutine that can run before it.
 That this starves the loop is an inference from the code. The untested remedy is that `forwardNewConnections` waits for its own limit of 500 connections a second, instead of only signaling it.
 
+### Reading before refusing
+
+Under a flood of three times the capacity, the revocation p99 had doubled since dabfccc8. The suspects were the node's scheduler, the hedges and the client's choice of router. It was none of them: timestamps in the client and the handler
+put nearly all of a late revocation's time **between its write and the router's handler.** The same client had 0.6 s with the cluster of dabfccc8. That served a fifth fewer searches, and so was offered a smaller flood, which I infer is the whole difference.
+
+The loop answered each request before it read the next, so its backlog stayed in the kernel, in order of arrival. A Go trace showed that it ran for 10 ms, and then waited up to 140 ms behind several hundred searches.
+
+| Step, on two cores of a busy machine; one or two runs each | Revocation p99 | What was left |
+| --- | --- | --- |
+| Before | 2.1 s | |
+| A poll reads 256 requests and sends 128 refusals. It makes no system call that the Go scheduler sees. | 1.2 s | |
+| Unread requests suspend the flood, as new connections did. The table of descriptors grows at the start; a router had waited about 0.1 s for RCU there. | 1.6; 1.1; 0.9 s | Only the first 1.5 s of the flood, in which the limit was still 1,024 |
+| **Unread requests set the limit to its minimum** | 0.4; 0.7 s | |
+
+Three alternating runs of `bench overload --profile small --cores 4 --duration 10s` on a quiet machine:
+
+| Scenario | Revocation p99 before, s | After | Searches served a second, before | After |
+| --- | --- | --- | --- | --- |
+| `queries` | 1.05; 0.80; 3.22 | **0.30; 0.29; 0.29** | 5,470 to 5,730 | 5,230 to 5,970 |
+| `mixed` | 1.55; 2.45; 2.45 | 0.63; 0.51; 0.57 | 1,800 to 2,810 | 2,190 to 2,640 |
+| `queries`, `--factor 8` | 1.03; 0.89; 0.93 | 0.43; 0.36; 0.34 | 5,520 to 6,320 | **4,060 to 4,630** |
+
+The last row costs goodput, because prompt refusals let the generator, which has at most 6,000 requests in flight, send 38,000 a second in place of 18,000.
+
+**A flood of puts still delays revocations,** by 1.6 and 2.1 s on two cores, and by 2.4 and 1.4 s with dabfccc8 (`mail_loop` and `edits`, one run each). A refused put is read for its ACL, so it never reaches this loop.
+
 ## Bulk writes
 
 [A rate that starts low](bulk-pacing.md) has replaced the spacing below.

@@ -54,5 +54,5 @@ The largest of 20 organizations had 5.1 GB in one partition, and 3,500 queries a
 **So a reader of 5 GB still takes over two minutes from saturated nodes,** and one of 1 to 2 GB from merely busy ones took 19 to 27 s. Copying the segments from all replicas, and during the snapshot, is the next step.
 
 In both runs a quarter of all requests were degraded, nearly all of them the largest organization's stale answers. Its waits for the index averaged 3 ms, so lag was not the cause. My inference is that its refused puts left over
-1,024 documents awaiting their texts, since the generators repeat no refused edit, and every answer is then stale. Searches that [starve the indexing workers](load-spreading.md) are another candidate, and in both runs a replica had not indexed the load when the traffic began. Doubling the organization's least share of concurrent edits did not lower the refusals.
+1,024 documents awaiting their texts, since the generators repeat no refused edit, and every answer is then stale. Searches that [starve the indexing workers](load-spreading.md) are another candidate, and in both runs a replica had not indexed the load when the traffic began. [Neither was the cause](degraded-requests.md). Doubling the organization's least share of concurrent edits did not lower the refusals.
 In the second run, generators that lost 3 cores together were still the bottleneck in 7 of 16 windows; there were only three.
