@@ -135,6 +135,22 @@ One function now decides on the hedges of a silent read. **One budget for all of
 
 The detector of congestion stays too. It describes the cluster and not a node, and [ended the lasting overloads](bugs/overload_outlasts_brief_pause.md). A stale and an overdue reply now share one state, `heldReply`.
 
+### With paragraphs and stalls of single cores
+
+The simulation now has searches of 0.5 and 0.7 ms, 2% of them 25 times as long. `-large-late-share 0.03` also delays 3% of the messages by 20 ms plus an exponential 70, which gives a round trip the p99 of a build.
+It still has barriers, and no client. **No change of the routers' rules was worth its cost.** Cells are simulated p99s in ms, of all queries and of the largest organization's, with one pair for each seed.
+
+| Change | Queries a second | Before | After |
+| --- | --- | --- | --- |
+| Early hedges during congestion too | 30,000 | 65, 82 | 65, 79 |
+| And to any replica, without a budget | | | 63, 78 |
+| And 7% may lose, in place of 4% | | | 60, 75, for 2% more calls |
+| A hedge at 1.5 times the time by which half of a round's partitions have answered | 30,000 | 64, 78; 75, 92 | 61, 76; **79, 105,** for 4% more calls |
+| 16 times the square of the utilization added to the cost's factor | 50,000 | 65, 82; 72, 88; 65, 83 | 65, 83; 71, 87; 64, 80 |
+| The square root of the delay in the cost | | | 65, 82; 70, 89; 63, 80 |
+
+The two budgets and the detector of congestion refused under 0.1% of the hedges there, so merging them would gain no latency. It would still need the overloads of 100 routers to be measured again, in which half of the present delay failed.
+
 ## The call path
 
 It was not changed. In the profiles at the full load, no function that encodes or clones a message reaches 1.7% of a node. Writes to sockets take 3% of a node and 11% of a router, or 0.15 cores of a machine together.
