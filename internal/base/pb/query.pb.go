@@ -1101,7 +1101,7 @@ type SearchResponse struct {
 	// Only in the home partition's reply to Score, if it has passed a read barrier: that of the user's current principals.
 	MembershipTimestamp *uint64 `protobuf:"fixed64,70,opt,name=membership_timestamp,json=membershipTimestamp,proto3,oneof" json:"membership_timestamp,omitempty"`
 	// Only in the reply to Score, as in PartitionStatistics.
-	CatalogId uint64 `protobuf:"fixed64,22,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
+	HistoryId uint64 `protobuf:"fixed64,22,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// An ACL that was written after this position, which is at most acl_timestamp, has kept no document off the answer.
 	RejectionTimestamp uint64 `protobuf:"fixed64,23,opt,name=rejection_timestamp,json=rejectionTimestamp,proto3" json:"rejection_timestamp,omitempty"`
 	// Only in the home partition's reply to a Score without principals or with is_guess. They are unset, like all other fields,
@@ -1306,9 +1306,9 @@ func (x *SearchResponse) GetMembershipTimestamp() uint64 {
 	return 0
 }
 
-func (x *SearchResponse) GetCatalogId() uint64 {
+func (x *SearchResponse) GetHistoryId() uint64 {
 	if x != nil {
-		return x.CatalogId
+		return x.HistoryId
 	}
 	return 0
 }
@@ -1349,9 +1349,11 @@ type PartitionRead struct {
 	// If not 0, Score omits the documents that were written after this position.
 	MaxWriteTimestamp uint64 `protobuf:"fixed64,3,opt,name=max_write_timestamp,json=maxWriteTimestamp,proto3" json:"max_write_timestamp,omitempty"`
 	// The router asks other voters for their bounds, so the replica may return a PartitionTimings.reader in place of passing a read barrier.
-	IsWitnessed   bool `protobuf:"varint,4,opt,name=is_witnessed,json=isWitnessed,proto3" json:"is_witnessed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsWitnessed bool `protobuf:"varint,4,opt,name=is_witnessed,json=isWitnessed,proto3" json:"is_witnessed,omitempty"`
+	// The router needs no rejection_timestamp before this position.
+	MinRejectionTimestamp uint64 `protobuf:"fixed64,5,opt,name=min_rejection_timestamp,json=minRejectionTimestamp,proto3" json:"min_rejection_timestamp,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PartitionRead) Reset() {
@@ -1410,6 +1412,13 @@ func (x *PartitionRead) GetIsWitnessed() bool {
 		return x.IsWitnessed
 	}
 	return false
+}
+
+func (x *PartitionRead) GetMinRejectionTimestamp() uint64 {
+	if x != nil {
+		return x.MinRejectionTimestamp
+	}
+	return 0
 }
 
 type StatisticsRequest struct {
@@ -1516,9 +1525,9 @@ type PartitionStatistics struct {
 	HasNoMatch bool `protobuf:"varint,7,opt,name=has_no_match,json=hasNoMatch,proto3" json:"has_no_match,omitempty"`
 	// Set by the home partition.
 	Principals *Principals `protobuf:"bytes,8,opt,name=principals,proto3" json:"principals,omitempty"`
-	// Set by the home partition: a random value that changes whenever a replica loads or splits its catalog. Two answers with
-	// an equal catalog_id are from one history, so their timestamps can be compared even across a recovery.
-	CatalogId uint64 `protobuf:"fixed64,9,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
+	// Set by the home partition. It changes with each recovery, and whenever a disk may have been old, since both can reuse positions.
+	// The timestamps of two answers with an equal history_id can be compared. The previous release has another value for each replica.
+	HistoryId uint64 `protobuf:"fixed64,9,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// One for each word of a CandidateRequest. Without one, and while the expansion of a search that corrects typos is open,
 	// the home partition lists the words that are rare in it.
 	Corrections    []*Correction `protobuf:"bytes,120,rep,name=corrections,proto3" json:"corrections,omitempty"`
@@ -1620,9 +1629,9 @@ func (x *PartitionStatistics) GetPrincipals() *Principals {
 	return nil
 }
 
-func (x *PartitionStatistics) GetCatalogId() uint64 {
+func (x *PartitionStatistics) GetHistoryId() uint64 {
 	if x != nil {
-		return x.CatalogId
+		return x.HistoryId
 	}
 	return 0
 }
@@ -2526,19 +2535,20 @@ const file_query_proto_rawDesc = "" +
 	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\x126\n" +
 	"\x14membership_timestamp\x18F \x01(\x06H\x00R\x13membershipTimestamp\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"catalog_id\x18\x16 \x01(\x06R\tcatalogId\x12/\n" +
+	"history_id\x18\x16 \x01(\x06R\thistoryId\x12/\n" +
 	"\x13rejection_timestamp\x18\x17 \x01(\x06R\x12rejectionTimestamp\x128\n" +
 	"\n" +
 	"principals\x18\x18 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
 	"principals\x12K\n" +
 	"\x12membership_changes\x18\x19 \x01(\v2\x1c.genswitch.v1.MembershipListR\x11membershipChanges\x12/\n" +
 	"\x13confirmed_timestamp\x18\x1a \x01(\x06R\x12confirmedTimestampB\x17\n" +
-	"\x15_membership_timestamp\"\xaa\x01\n" +
+	"\x15_membership_timestamp\"\xe2\x01\n" +
 	"\rPartitionRead\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x06R\fminTimestamp\x12.\n" +
 	"\x13max_write_timestamp\x18\x03 \x01(\x06R\x11maxWriteTimestamp\x12!\n" +
-	"\fis_witnessed\x18\x04 \x01(\bR\visWitnessed\"\xce\x02\n" +
+	"\fis_witnessed\x18\x04 \x01(\bR\visWitnessed\x126\n" +
+	"\x17min_rejection_timestamp\x18\x05 \x01(\x06R\x15minRejectionTimestamp\"\xce\x02\n" +
 	"\x11StatisticsRequest\x12;\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1b.genswitch.v1.PartitionReadR\n" +
@@ -2568,7 +2578,7 @@ const file_query_proto_rawDesc = "" +
 	"principals\x18\b \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
 	"principals\x12\x1d\n" +
 	"\n" +
-	"catalog_id\x18\t \x01(\x06R\tcatalogId\x12:\n" +
+	"history_id\x18\t \x01(\x06R\thistoryId\x12:\n" +
 	"\vcorrections\x18x \x03(\v2\x18.genswitch.v1.CorrectionR\vcorrections\x12'\n" +
 	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\"\x7f\n" +
 	"\x12StatisticsResponse\x12;\n" +

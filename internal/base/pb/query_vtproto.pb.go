@@ -380,7 +380,7 @@ func (m *SearchResponse) CloneVT() *SearchResponse {
 	r.CountTimestamp = m.CountTimestamp
 	r.OmitsRecentWrites = m.OmitsRecentWrites
 	r.OmitsAwaitingDocuments = m.OmitsAwaitingDocuments
-	r.CatalogId = m.CatalogId
+	r.HistoryId = m.HistoryId
 	r.RejectionTimestamp = m.RejectionTimestamp
 	r.Principals = m.Principals.CloneVT()
 	r.MembershipChanges = m.MembershipChanges.CloneVT()
@@ -435,6 +435,7 @@ func (m *PartitionRead) CloneVT() *PartitionRead {
 	r.MinTimestamp = m.MinTimestamp
 	r.MaxWriteTimestamp = m.MaxWriteTimestamp
 	r.IsWitnessed = m.IsWitnessed
+	r.MinRejectionTimestamp = m.MinRejectionTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -488,7 +489,7 @@ func (m *PartitionStatistics) CloneVT() *PartitionStatistics {
 	r.Statistics = m.Statistics.CloneVT()
 	r.HasNoMatch = m.HasNoMatch
 	r.Principals = m.Principals.CloneVT()
-	r.CatalogId = m.CatalogId
+	r.HistoryId = m.HistoryId
 	if rhs := m.Corrections; rhs != nil {
 		tmpContainer := make([]*Correction, len(rhs))
 		for k, v := range rhs {
@@ -1391,7 +1392,7 @@ func (this *SearchResponse) EqualVT(that *SearchResponse) bool {
 	if this.OmitsAwaitingDocuments != that.OmitsAwaitingDocuments {
 		return false
 	}
-	if this.CatalogId != that.CatalogId {
+	if this.HistoryId != that.HistoryId {
 		return false
 	}
 	if this.RejectionTimestamp != that.RejectionTimestamp {
@@ -1467,6 +1468,9 @@ func (this *PartitionRead) EqualVT(that *PartitionRead) bool {
 		return false
 	}
 	if this.IsWitnessed != that.IsWitnessed {
+		return false
+	}
+	if this.MinRejectionTimestamp != that.MinRejectionTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1557,7 +1561,7 @@ func (this *PartitionStatistics) EqualVT(that *PartitionStatistics) bool {
 	if !this.Principals.EqualVT(that.Principals) {
 		return false
 	}
-	if this.CatalogId != that.CatalogId {
+	if this.HistoryId != that.HistoryId {
 		return false
 	}
 	if string(this.GenerationUuid) != string(that.GenerationUuid) {
@@ -3122,9 +3126,9 @@ func (m *SearchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb9
 	}
-	if m.CatalogId != 0 {
+	if m.HistoryId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CatalogId))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -3299,6 +3303,12 @@ func (m *PartitionRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinRejectionTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MinRejectionTimestamp))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.IsWitnessed {
 		i--
@@ -3484,9 +3494,9 @@ func (m *PartitionStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if m.CatalogId != 0 {
+	if m.HistoryId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CatalogId))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
 		i--
 		dAtA[i] = 0x49
 	}
@@ -4749,7 +4759,7 @@ func (m *SearchResponse) SizeVT() (n int) {
 	if m.OmitsAwaitingDocuments {
 		n += 3
 	}
-	if m.CatalogId != 0 {
+	if m.HistoryId != 0 {
 		n += 10
 	}
 	if m.RejectionTimestamp != 0 {
@@ -4813,6 +4823,9 @@ func (m *PartitionRead) SizeVT() (n int) {
 	}
 	if m.IsWitnessed {
 		n += 2
+	}
+	if m.MinRejectionTimestamp != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4886,7 +4899,7 @@ func (m *PartitionStatistics) SizeVT() (n int) {
 		l = m.Principals.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.CatalogId != 0 {
+	if m.HistoryId != 0 {
 		n += 9
 	}
 	l = len(m.GenerationUuid)
@@ -8464,13 +8477,13 @@ func (m *SearchResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.OmitsAwaitingDocuments = bool(v != 0)
 		case 22:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CatalogId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
 			}
-			m.CatalogId = 0
+			m.HistoryId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.CatalogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 23:
 			if wireType != 1 {
@@ -8856,6 +8869,16 @@ func (m *PartitionRead) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsWitnessed = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRejectionTimestamp", wireType)
+			}
+			m.MinRejectionTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MinRejectionTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9366,13 +9389,13 @@ func (m *PartitionStatistics) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CatalogId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
 			}
-			m.CatalogId = 0
+			m.HistoryId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.CatalogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 46:
 			if wireType != 2 {

@@ -82,22 +82,32 @@ func (w *witnessedReads) describeReplica() (_ *pb.ReplicaReport, sharedBound uin
 	if ownIndex < 0 || raftgroup.IsJoint(membership) || applied.IsBefore(g.barrier.floor) || sharedBound > applied.Index {
 		return nil, 0
 	}
-	var lastJump *pb.RaftTermJump
-	if jumps := membership.GetTermJumps(); len(jumps) > 0 {
-		lastJump = jumps[len(jumps)-1]
-	}
-	epoch := make([]byte, 0, 128)
-	for _, values := range [][]uint64{members, {uint64(len(membership.Voters)), membership.Index, lastSplitIndex, lastJump.GetTerm(), g.getRecoveryNumber()}} {
-		for _, value := range values {
-			epoch = binary.LittleEndian.AppendUint64(epoch, value)
-		}
-	}
-	report := &pb.ReplicaReport{Epoch: xxh3.Hash(epoch), VoterCount: uint32(len(membership.Voters)), OwnIndex: uint32(ownIndex), Incarnations: members}
+	epoch := w.hashHistory(append([]uint64{uint64(len(membership.Voters)), membership.Index, lastSplitIndex}, members...)...)
+	report := &pb.ReplicaReport{Epoch: epoch, VoterCount: uint32(len(membership.Voters)), OwnIndex: uint32(ownIndex), Incarnations: members}
 	for i, member := range members {
 		report.Incarnations[i] = g.host.incarnations.getLatest(memberID(member).GetNodeID()).GetValue()
 	}
 	report.Incarnations[ownIndex] = uint64(g.host.incarnations.own)
 	return report, sharedBound
+}
+
+// HashHistory returns a hash of value and the history of g. Replicas with an equal result have committed prefixes of one log.
+func HashHistory(g *Group, value uint64) uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.witness.hashHistory(value)
+}
+
+// hashHistory covers the last recovery and the last term jump, with one of which every further history starts.
+func (w *witnessedReads) hashHistory(values ...uint64) uint64 {
+	encoded := binary.LittleEndian.AppendUint64(make([]byte, 0, 128), w.group.getRecoveryNumber())
+	if jumps := w.group.state.Membership.GetTermJumps(); len(jumps) > 0 {
+		encoded = binary.LittleEndian.AppendUint64(encoded, jumps[len(jumps)-1].Term)
+	}
+	for _, value := range values {
+		encoded = binary.LittleEndian.AppendUint64(encoded, value)
+	}
+	return xxh3.Hash(encoded)
 }
 
 func (w *witnessedReads) servesReads() bool { return w.group.appliedIndex < w.endIndex }

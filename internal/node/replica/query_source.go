@@ -113,11 +113,18 @@ func (r *searchedReplica) ReadState(read func(query.State) error) error {
 	_, err := readWithinRange(r.replica, func(current *state) (*struct{}, error) {
 		return nil, read(query.State{
 			Keys: current.keys, Clock: current.clock, Configuration: current.configuration, Generations: current.generations,
-			Documents: current.catalog, CatalogNumber: current.catalogNumber, SplitTime: current.splitTime,
+			Documents: current.catalog, HistoryID: r.getHistoryID(current), SplitTime: current.splitTime,
 			ClosedScopes: current.closedScopes,
 		})
 	})
 	return err
+}
+
+func (r *searchedReplica) getHistoryID(current *state) uint64 {
+	if r.group == nil {
+		return 0
+	}
+	return changelog.HashHistory(r.group, current.configuration.GetRecoveryNumber())
 }
 
 // ListMembershipChanges implements query.Replica. They only keep a router's guesses current, and so need no confirmation.

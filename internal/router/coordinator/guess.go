@@ -20,7 +20,7 @@ type Guesser interface {
 
 // scoreWithGuess asks all partitions at once. home is nil without a guess, or with a wrong generation or wrong statistics.
 // areOthersValid means that the others have answered too, with principals that were current from the start of the search until the home partition answered.
-func (s *Search) scoreWithGuess(homeTokens *replicaTokens) (home *pb.SearchResponse, areOthersValid bool, _ error) {
+func (s *Search) scoreWithGuess() (home *pb.SearchResponse, areOthersValid bool, _ error) {
 	if s.Guesser == nil {
 		return nil, false, nil
 	}
@@ -39,7 +39,7 @@ func (s *Search) scoreWithGuess(homeTokens *replicaTokens) (home *pb.SearchRespo
 		return nil, false, err
 	}
 	// Later memberships could meet an ACL that had been replaced before them.
-	if current := home.Principals; (current.MembershipTimestamp > homeTokens.getTimestamp(home.CatalogId) ||
+	if current := home.Principals; (current.MembershipTimestamp > s.parts[0].startToken.getTimestamp(home.HistoryId) ||
 		!slices.Equal(current.Names, principals.Names) || !slices.Equal(current.DenyOnlyNames, principals.DenyOnlyNames)) && !fault.IsInjected(fault.TrustGuessedUser) {
 		return home, false, nil
 	}

@@ -37,20 +37,19 @@ func (s *Search) FindPageFromTable(memory *Memory, guessedGenerationID uint64) (
 	if q := s.query; s.needsBatches() || q.Statistics == nil && (q.CorrectsTypos || parser.MayHaveCondition(q)) {
 		return nil, nil
 	}
-	// These positions are committed before the home partition's barrier begins.
-	tokens, hasTable := s.recallTokens(memory, guessedGenerationID)
+	hasTable := s.recallTokens(memory, guessedGenerationID)
 	if s.query.Statistics.GetTableId() == 0 && (s.query.Statistics != nil || !hasTable) {
 		return nil, nil
 	}
 	defer s.RecordAnswers(memory)
-	page, err := s.scoreFromTable(tokens)
+	page, err := s.scoreFromTable()
 	if page == nil || err != nil {
 		return nil, err
 	}
 	home := s.parts[0].answer
 	page.GenerationId, page.GenerationName, page.Statistics = home.GenerationId, home.GenerationName, s.query.Statistics
 	user := s.query.User
-	if s.precedesTokens(page, tokens) {
+	if s.precedesTokens(page) {
 		user = ""
 	}
 	switch {
@@ -79,9 +78,9 @@ func (s *Search) needsBatches() bool {
 func (s *Search) isRanked() bool { return !s.query.CountTotal && s.query.Sort == nil }
 
 // scoreFromTable returns the page of all partitions' answers, or nil.
-func (s *Search) scoreFromTable(tokens []replicaTokens) (*pb.SearchResponse, error) {
+func (s *Search) scoreFromTable() (*pb.SearchResponse, error) {
 	s.sample = &pb.PageSample{}
-	home, areOthersValid, err := s.scoreWithGuess(&tokens[0])
+	home, areOthersValid, err := s.scoreWithGuess()
 	if err == nil && !s.isRanked() && !areOthersValid {
 		// Any recent ACL would cost a third round, which FindPage avoids.
 		return nil, nil
@@ -121,16 +120,15 @@ func (s *Search) requestHome(request *pb.ScoreRequest) (home *pb.SearchResponse,
 	return home, answers[1:], s.acceptScores(s.parts[0], home)
 }
 
-// precedesTokens reports whether the hits of page, the counted documents and the ACLs that have kept documents off it, were last written at or before tokens.
+// precedesTokens reports whether the hits of page, the counted documents and the ACLs that have kept documents off it, were last written at or before the start tokens.
 // They were then unchanged from the start of the search until their partitions' barriers, and the principals were current at an instant in between.
-func (s *Search) precedesTokens(page *pb.SearchResponse, tokens []replicaTokens) bool {
-	for i := 1; i < len(s.parts); i++ {
-		p := s.parts[i]
+func (s *Search) precedesTokens(page *pb.SearchResponse) bool {
+	for _, p := range s.parts[1:] {
 		written := max(p.answer.RejectionTimestamp, p.answer.CountTimestamp)
 		for _, hit := range p.listPageHits(page) {
 			written = max(written, hit.WriteTimestamp)
 		}
-		if written > tokens[i].getTimestamp(p.answer.CatalogId) {
+		if written > p.startToken.getTimestamp(p.answer.HistoryId) {
 			return false
 		}
 	}

@@ -14,35 +14,20 @@ type Memory struct {
 }
 
 type partitionMemory struct {
-	tokens replicaTokens
+	token confirmedToken
 	// tableGenerationIDs has the last generations in which the split organization with this home partition had a table of statistics.
 	tableGenerationIDs [3]uint64
 }
 
-// replicaTokens holds the highest confirmed position from each recently used replica of a partition, most recent first.
-type replicaTokens [8]replicaToken
+// confirmedToken is the highest confirmed position of a partition. It is valid only for answers with the same historyID.
+type confirmedToken struct{ historyID, timestamp uint64 }
 
-// replicaToken is valid only for answers with the same catalogID, because a forced recovery can reuse positions.
-type replicaToken struct{ catalogID, timestamp uint64 }
-
-// getTimestamp returns 0 for an unknown catalog.
-func (t *replicaTokens) getTimestamp(catalogID uint64) uint64 {
-	for _, token := range t {
-		if token.catalogID == catalogID {
-			return token.timestamp
-		}
+// getTimestamp returns 0 for another history.
+func (t confirmedToken) getTimestamp(historyID uint64) uint64 {
+	if t.historyID != historyID {
+		return 0
 	}
-	return 0
-}
-
-// addToken replaces the token of the same catalog, or else the least recent.
-func (t *replicaTokens) addToken(catalogID, timestamp uint64) {
-	carried := replicaToken{catalogID, max(timestamp, t.getTimestamp(catalogID))}
-	for i := range t {
-		if t[i], carried = carried, t[i]; carried.catalogID == catalogID {
-			return
-		}
-	}
+	return t.timestamp
 }
 
 func (m *Memory) getPartitionLocked(id keyspace.PartitionID) *partitionMemory {
@@ -55,15 +40,14 @@ func (m *Memory) getPartitionLocked(id keyspace.PartitionID) *partitionMemory {
 	return m.partitions[id]
 }
 
-// recallTokens returns the tokens of each of s.parts, and whether the organization had a table in a generation.
-func (s *Search) recallTokens(m *Memory, generationID uint64) (tokens []replicaTokens, hasTable bool) {
+// recallTokens sets the startToken of each of s.parts, and reports whether the organization had a table in a generation.
+func (s *Search) recallTokens(m *Memory, generationID uint64) (hasTable bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	tokens = make([]replicaTokens, len(s.parts))
-	for i, p := range s.parts {
-		tokens[i] = m.getPartitionLocked(p.ID).tokens
+	for _, p := range s.parts {
+		p.startToken = m.getPartitionLocked(p.ID).token
 	}
-	return tokens, generationID != 0 && slices.Contains(m.getPartitionLocked(s.parts[0].ID).tableGenerationIDs[:], generationID)
+	return generationID != 0 && slices.Contains(m.getPartitionLocked(s.parts[0].ID).tableGenerationIDs[:], generationID)
 }
 
 // RecordAnswers adds what the finished search s has learned to m.
@@ -71,8 +55,8 @@ func (s *Search) RecordAnswers(m *Memory) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, p := range s.parts {
-		if p.answer != nil {
-			m.getPartitionLocked(p.ID).tokens.addToken(p.answer.CatalogId, p.answer.ConfirmedTimestamp)
+		if token := &m.getPartitionLocked(p.ID).token; p.answer != nil {
+			*token = confirmedToken{p.answer.HistoryId, max(p.answer.ConfirmedTimestamp, token.getTimestamp(p.answer.HistoryId))}
 		}
 	}
 	// A later page has the statistics of an earlier time.

@@ -70,7 +70,7 @@ func TestBusyNodesMakeARankedSearchAskTheHomePartitionFirst(t *testing.T) {
 			termCount, frequency, partitionCount int
 			countsTotal                          bool
 		}{
-			"short": {2, minHomeFirstPostings, 8, false}, "long": {maxShortTermCount + 1, minHomeFirstPostings, 8, false}, "rare": {2, 10, 8, false},
+			"short": {2, minHomeFirstPostings, 8, false}, "long": {40, minHomeFirstPostings, 8, false}, "rare": {2, 10, 8, false},
 			"few partitions": {2, minHomeFirstPostings, minHomeFirstPartitions - 1, false}, "total": {2, minHomeFirstPostings, 8, true},
 		} {
 			statistics := &pb.Statistics{TableId: 1, ChunkFrequencies: slices.Repeat([]uint64{uint64(test.frequency)}, test.termCount)}
@@ -85,7 +85,7 @@ func TestBusyNodesMakeARankedSearchAskTheHomePartitionFirst(t *testing.T) {
 	for _, test := range []struct {
 		load     float32
 		expected []string
-	}{{2, nil}, {5, []string{"short"}}, {20, []string{"short", "long"}}, {1, nil}} {
+	}{{2, nil}, {5, nil}, {20, []string{"short", "long"}}, {1, nil}} {
 		for i := range 8 * 20 {
 			copied.RecordReport(&pb.NodeReport{CoreCount: 8, Load: []float32{test.load, 0}[min(i%8, 1)]})
 		}

@@ -73,7 +73,7 @@ var writes = []struct {
 
 // replicaDefects are ways in which replicas can break their side of the protocol. The zero value is the design.
 type replicaDefects struct {
-	ignoresTokens, omitsFirstBarrier, omitsScoringBarrier, omitsLastBarrier, forgetsWriteTimestamps, forgetsACLTimestamps, reusesCatalogID bool
+	ignoresTokens, omitsFirstBarrier, omitsScoringBarrier, omitsLastBarrier, forgetsWriteTimestamps, forgetsACLTimestamps, reusesHistoryID bool
 	// These concern FindPageFromTable. With advancesTokens, a read token is that of the partition's next write.
 	omitsSecondBarrier, forgetsRejections, advancesTokens bool
 	// These make the home partition agree with any guess of the principals, or of the generation.
@@ -93,8 +93,8 @@ type modelCluster struct {
 	roundStart int
 	// scoredGenerationID is that of the last scoring round.
 	scoredGenerationID uint64
-	// catalogID changes with a recovery.
-	catalogID uint64
+	// historyID changes with a recovery.
+	historyID uint64
 	// hasTable means that the home partition's statistics are from a table.
 	hasTable bool
 	// roundCount counts the rounds of all searches.
@@ -177,7 +177,7 @@ func (c *modelCluster) Score(request *pb.ScoreRequest) (answers []*pb.SearchResp
 			continue
 		}
 		id, state := read.PartitionId, c.readReplica(read, c.omitsScoringBarrier && read.PartitionId == homeID || c.omitsSecondBarrier && request.Sample != nil)
-		answer := &pb.SearchResponse{Range: state.getRange(id).Encode(), Timestamp: state.positions[id], GenerationId: c.scoredGenerationID, CatalogId: c.catalogID}
+		answer := &pb.SearchResponse{Range: state.getRange(id).Encode(), Timestamp: state.positions[id], GenerationId: c.scoredGenerationID, HistoryId: c.historyID}
 		answer.Timestamp += uint64(convertToBit(c.advancesTokens))
 		answer.ConfirmedTimestamp = answer.Timestamp
 		if id == homeID && read.MinTimestamp == 0 {
@@ -233,7 +233,7 @@ func (c *modelCluster) scoreHome(request *pb.ScoreRequest) *pb.SearchResponse {
 		principals.Names = request.Principals.Names
 	}
 	return &pb.SearchResponse{
-		Range: state.getRange(homeID).Encode(), Timestamp: state.positions[homeID], ConfirmedTimestamp: state.positions[homeID], CatalogId: c.catalogID, Principals: principals,
+		Range: state.getRange(homeID).Encode(), Timestamp: state.positions[homeID], ConfirmedTimestamp: state.positions[homeID], HistoryId: c.historyID, Principals: principals,
 		GenerationId: cmp.Or(request.Search.GenerationId, state.generationID), Statistics: &pb.Statistics{TableId: 1},
 	}
 }

@@ -76,7 +76,7 @@ func runCoordinator(t *testing.T, defects replicaDefects, query *pb.SearchReques
 	// The router's last search has just ended, or it preceded a recovery that discarded a position.
 	earlierAnswer := &pb.PartitionStatistics{Timestamp: c.getNewest().positions[homeID]}
 	if decisions.choose(2) == 1 {
-		earlierAnswer = &pb.PartitionStatistics{CatalogId: uint64(convertToBit(!defects.reusesCatalogID)), Timestamp: earlierAnswer.Timestamp + 1}
+		earlierAnswer = &pb.PartitionStatistics{HistoryId: uint64(convertToBit(!defects.reusesHistoryID)), Timestamp: earlierAnswer.Timestamp + 1}
 	}
 	// The router's map is the first one, until a partition answers for another range.
 	for known := c.history[0]; ; known = *c.getNewest() {
@@ -147,7 +147,7 @@ func TestReplicaDefectViolatesAProperty(t *testing.T) {
 		{ignoresTokens: true}:          {noLeak, freshIsComplete},
 		{omitsFirstBarrier: true}:      {noLeak, freshIsComplete, noEarlierRoute},
 		{omitsScoringBarrier: true}:    {noLeak, freshIsComplete},
-		{reusesCatalogID: true}:        {noLeak, freshIsComplete},
+		{reusesHistoryID: true}:        {noLeak, freshIsComplete},
 		{omitsLastBarrier: true}:       {noLeak, freshIsComplete},
 		{forgetsWriteTimestamps: true}: {noLeak},
 		{forgetsACLTimestamps: true}:   {freshIsComplete},

@@ -44,9 +44,9 @@ func (c *modelCluster) searchWithMemory(memory *coordinator.Memory, known *insta
 }
 
 // fillMemory returns the memory of a router whose earlier searches have seen state.
-func fillMemory(t *testing.T, defects replicaDefects, state instant, catalogID uint64) *coordinator.Memory {
+func fillMemory(t *testing.T, defects replicaDefects, state instant, historyID uint64) *coordinator.Memory {
 	memory := &coordinator.Memory{}
-	c := &modelCluster{choices: &choices{}, history: []instant{state}, catalogID: catalogID, hasTable: true}
+	c := &modelCluster{choices: &choices{}, history: []instant{state}, historyID: historyID, hasTable: true}
 	c.advancesTokens = defects.advancesTokens
 	query := &pb.SearchRequest{User: "u", Limit: 2}
 	first := coordinator.NewSearch(c, state.listPartitions(), query)
@@ -65,15 +65,15 @@ func runHomeFirst(t *testing.T, defects replicaDefects, query *pb.SearchRequest,
 	start := len(c.history) - 1
 	// The router's last search saw any earlier state, or one whose last position in each partition a recovery has discarded.
 	choice := decisions.choose(start + 2)
-	known, catalogID := c.history[min(choice, start)], uint64(0)
+	known, historyID := c.history[min(choice, start)], uint64(0)
 	if choice > start {
 		for id := range known.positions {
 			known.positions[id]++
 		}
-		catalogID = uint64(convertToBit(!defects.reusesCatalogID))
+		historyID = uint64(convertToBit(!defects.reusesHistoryID))
 	}
 	c.logStep(fmt.Sprintf("The router has seen the positions %v", known.positions[1:]))
-	for memory := fillMemory(t, defects, known, catalogID); ; known = *c.getNewest() {
+	for memory := fillMemory(t, defects, known, historyID); ; known = *c.getNewest() {
 		page, err := c.searchWithMemory(memory, &known, query)
 		if page == nil && err == nil {
 			return "" // A new search follows, as in runCoordinator.
@@ -114,7 +114,7 @@ func TestReplicaDefectViolatesAPropertyOfHomeFirst(t *testing.T) {
 		{omitsFirstBarrier: true}:                   {noLeak, freshIsComplete, noEarlierRoute},
 		{omitsSecondBarrier: true}:                  {noLeak, freshIsComplete},
 		{omitsLastBarrier: true}:                    {noLeak, freshIsComplete},
-		{reusesCatalogID: true}:                     {noLeak, freshIsComplete},
+		{reusesHistoryID: true}:                     {noLeak, freshIsComplete},
 		{advancesTokens: true}:                      {noLeak, freshIsComplete},
 		{forgetsWriteTimestamps: true}:              {noLeak, freshIsComplete},
 		{echoesPrincipals: true, guesses: true}:     {noLeak, freshIsComplete},

@@ -8,7 +8,8 @@ import (
 )
 
 // A search looks up the maxCheckedRejections most recently written of its rejected documents in the grants.
-const maxCheckedRejections = 32
+// A router's token is about 50 writes of the organization old among 100 routers, whatever the load.
+const maxCheckedRejections = 128
 
 // rejection is a document whose ACL has rejected a subject.
 type rejection struct {
@@ -28,6 +29,11 @@ func (l *rejectionList) keepMostRecent() {
 	if l.recent = slices.Compact(l.recent); len(l.recent) > maxCheckedRejections {
 		l.recent, l.floor = l.recent[:maxCheckedRejections], l.recent[maxCheckedRejections].writeTimestamp
 	}
+}
+
+// IgnoreRejectionsThrough lets GetRejectionTimestamp return timestamp in place of an earlier position. It must precede the search.
+func (m *Matcher) IgnoreRejectionsThrough(timestamp keyspace.Timestamp) {
+	m.rejections.floor = timestamp
 }
 
 func (m *Matcher) passesACL(ordinal Ordinal, id identity, encoded payload) bool {
@@ -57,7 +63,7 @@ func (m *Matcher) GetRejectionTimestamp() keyspace.Timestamp {
 func (m *Matcher) findLastLoss() keyspace.Timestamp {
 	l := &m.rejections
 	if l.keepMostRecent(); len(l.recent) == 0 {
-		return 0
+		return l.floor
 	}
 	grants := m.loadGrants()
 	timestamp := max(l.floor, grants.floor)

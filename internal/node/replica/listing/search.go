@@ -27,9 +27,9 @@ type Search struct {
 	Subject   *catalog.Subject
 	// IsIndexStale means that the index may hold other texts than Documents names.
 	IsIndexStale bool
-	// MaxWriteTimestamp is that of pb.PartitionRead.
-	MaxWriteTimestamp keyspace.Timestamp
-	Columns           *ColumnCache
+	// These are those of pb.PartitionRead.
+	MaxWriteTimestamp, MinRejectionTimestamp keyspace.Timestamp
+	Columns                                  *ColumnCache
 	// LastDependency is set by FindHits. The writes to documents and memberships after it have not changed the result.
 	LastDependency keyspace.Timestamp
 
@@ -59,6 +59,7 @@ var matchListPool = sync.Pool{New: func() any { return new(matchList) }}
 // FindHits returns the hits, and sets the counts of answer that the request asks for. It sets the fields of options that involve the catalog.
 func (s *Search) FindHits(ctx context.Context, options search.Options, answer *pb.SearchResponse) (hits []search.Hit, _ error) {
 	matcher := s.Documents.NewMatcher(s.Subject, s.Filter)
+	matcher.IgnoreRejectionsThrough(s.MinRejectionTimestamp)
 	s.setOptions(&options, matcher, answer)
 	defer func() { s.LastDependency = s.findLastDependency(matcher, hits) }()
 	isRanked := s.isRanked()

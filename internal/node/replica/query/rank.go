@@ -42,7 +42,7 @@ func (w *worker) collectStatistics(v *view, request *pb.StatisticsRequest, limit
 	}
 	var err error
 	if v.isHome(w.request.Org) {
-		answer.CatalogId = w.catalogIDOffset + v.CatalogNumber
+		answer.HistoryId = v.HistoryID
 		if answer.Principals, err = w.resolvePrincipals(v.Catalog, w.request.User); err != nil {
 			return nil, err
 		}
@@ -95,9 +95,9 @@ func (w *worker) searchPartition(v *view, answer *pb.SearchResponse) error {
 
 // rankLimits are what a partition may omit from its answer, as in pb.ScoreRequest and pb.PartitionRead.
 type rankLimits struct {
-	minScore          float64
-	maxWriteTimestamp uint64
-	maxAttributeBytes int
+	minScore                                 float64
+	maxWriteTimestamp, minRejectionTimestamp uint64
+	maxAttributeBytes                        int
 }
 
 // rankDocuments fills answer, except for its texts and its read token. It calls getSubject once it has a slot.
@@ -137,7 +137,7 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	}
 	listed := &listing.Search{
 		Request: request, Filter: filter, Lookup: lookup, Documents: v.Catalog, Subject: subject, IsIndexStale: v.IsStale,
-		MaxWriteTimestamp: keyspace.Timestamp(limits.maxWriteTimestamp), Columns: w.columns,
+		MaxWriteTimestamp: keyspace.Timestamp(limits.maxWriteTimestamp), MinRejectionTimestamp: keyspace.Timestamp(limits.minRejectionTimestamp), Columns: w.columns,
 	}
 	// Counted statistics and corrections depend on every document.
 	if !w.tracksWrites || cmp.Or(request.Statistics, answer.Statistics).TableId == 0 || request.CorrectsTypos || !listed.TrackWritesAfter(v.confirmedTimestamp, &options) {

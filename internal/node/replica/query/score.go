@@ -26,7 +26,7 @@ func (c *call) scorePartitions(request *pb.ScoreRequest, answers []*pb.SearchRes
 	threshold := pageThreshold{limit: int(c.request.Limit), minScore: request.GetMinScore()}
 	var scoredCount atomic.Int64
 	return c.runTasks(func(w *worker, i int) (err error) {
-		v, limits := &c.views[i], rankLimits{threshold.getMinScore(), c.reads[i].MaxWriteTimestamp, int(request.MaxAttributeBytes)}
+		v, limits := &c.views[i], rankLimits{threshold.getMinScore(), c.reads[i].MaxWriteTimestamp, c.reads[i].MinRejectionTimestamp, int(request.MaxAttributeBytes)}
 		var answer *pb.SearchResponse
 		if request.Principals == nil || request.IsGuess && v.isHome(c.request.Org) {
 			answer, err = w.scoreHome(i, request, limits)
@@ -52,7 +52,7 @@ func (c *call) scorePartitions(request *pb.ScoreRequest, answers []*pb.SearchRes
 func (w *worker) scorePartition(v *view, principals *pb.Principals, limits rankLimits) (*pb.SearchResponse, error) {
 	answer := &pb.SearchResponse{}
 	err := w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(principals) }, limits, answer)
-	answer.GenerationUuid, answer.CatalogId, answer.Timestamp = v.generation.GetSettings().Uuid, w.catalogIDOffset+v.CatalogNumber, uint64(v.Clock)
+	answer.GenerationUuid, answer.HistoryId, answer.Timestamp = v.generation.GetSettings().Uuid, v.HistoryID, uint64(v.Clock)
 	answer.ConfirmedTimestamp = uint64(v.confirmedTimestamp)
 	return answer, v.reportIndexError(w.request.Org, err)
 }

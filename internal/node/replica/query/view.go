@@ -56,8 +56,8 @@ type State struct {
 	Configuration *pb.Configuration
 	Generations   composite.Generations
 	Documents     *catalog.Catalog
-	// CatalogNumber is unique to Documents and Keys within the process.
-	CatalogNumber uint64
+	// HistoryID is that of pb.PartitionStatistics.
+	HistoryID uint64
 	// SplitTime is when this process applied the last split from or of the partition.
 	SplitTime    time.Time
 	ClosedScopes *restore.ClosedScopes
