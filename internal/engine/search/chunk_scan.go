@@ -301,7 +301,7 @@ func (s *chunkScanner) findThreshold() error {
 // applySelectiveFilter lists the candidates of a filter that rejects most documents, which costs little beside a search of many terms.
 func (s *chunkScanner) applySelectiveFilter() error {
 	f := &s.filter
-	if f.options.Candidates != nil || f.rejectedCount <= minRejectedPerAccepted*(f.acceptedCount+1) {
+	if f.options.Candidates != nil || len(s.ranked) <= 2*maxSteppedTermCount || f.rejectedCount <= minRejectedPerAccepted*(f.acceptedCount+1) {
 		return nil
 	}
 	if err := f.listCandidates(); err != nil || f.options.Candidates == nil {
