@@ -8,7 +8,7 @@ At the full load [on 100 machines](full-size-spreading.md), a machine spent 1.45
 ## Where the time goes
 
 These are the sampled profiles of that run, at ad09bc03, in thousandths of a core. A machine had 600 queries, 1,500 calls for them, and 840 writes to apply a second.
-The limits are estimates from the warm loops of [earlier](edit-costs.md) [entries](serving-cpu.md).
+The costs of a text and of a sync rest on estimated counts. The limits are estimates from the warm loops of [earlier](edit-costs.md) [entries](serving-cpu.md).
 
 | Node | Measured | For each | Limit | What sets it |
 | --- | --- | --- | --- | --- |
@@ -32,7 +32,7 @@ The limits are estimates from the warm loops of [earlier](edit-costs.md) [entrie
 Allocation is 140 within the node's rows, ranking included, and 46 within the router's. Status surveys and metrics are under 10.
 
 **Sending does not follow the packets.** It took 0.60, 0.67, 0.78 and 0.92 cores at 1,240, 2,270, 3,950 and 6,620 frames a second of a node, which is about 0.53 plus 0.06 for each 1,000.
-So half as many frames would leave 0.73. Three quarters of the messages were replies and barriers of queries.
+So half as many frames would leave 0.73. By the counts of calls and barriers, about half of the messages belonged to queries.
 
 ## Changes
 
@@ -42,7 +42,7 @@ So half as many frames would leave 0.73. Three quarters of the messages were rep
 | **Calls without a goroutine** (`StartCall`, `AnswerInline`), which [witnesses](witnesses.md) use. Replies are decoded from a pooled buffer. | 6 of a call's 30 allocations. `BenchmarkCall`'s times vary more than they differ. | The link's reader decodes, so a large reply delays the next. |
 | One timer for the deadlines of all links' calls, not one for each link | Up to 400 wake-ups a second with 100 routers (an estimate) | One mutex for all links |
 | A late witness gets no cancellation. | One frame for each; not counted | |
-| **A response leaves in one packet,** and the Go client buffers 16 KiB. `net/http` cuts both at 4 KiB. | A test shows one packet in place of two. About a fifth of the benchmark's pages had two. | Two `setsockopt` calls for a response over 3 KiB |
+| **A response leaves in one packet,** and the Go client buffers 16 KiB. `net/http` cuts both at 4 KiB. | A test shows one packet in place of two. By the routers' packet counts, about a fifth of the benchmark's pages had two. | Two `setsockopt` calls for a response over 3 KiB |
 | A snippet allocates no closures or budgets, and queries use the fast English stemmer. | At most their stages, about 20. `BenchmarkSnippet` shows no difference beyond its noise. | |
 | **The collection of text files waits for a build.** | It took 95 in the profile in which it ran, with a higher disk priority than builds. The effect on a build was not measured. | Garbage can grow by about a fifth of the texts during a build. |
 
@@ -88,6 +88,6 @@ Each of these changes behavior, and none was built here.
 | Option | Estimate |
 | --- | --- |
 | Texts only for hits that reach the page | 100 |
-| Edits wait for a tick of 50 ms, during a build | [A quarter of an edit's cost](edit-batches.md), or about 150 |
+| Edits wait for a tick of 50 ms, during a build | At most [a quarter of an edit's cost](edit-batches.md), or 150, since batches already take a part |
 | Partitions of one organization on the same nodes. The organizations of 2 to 5 partitions made 3.3 calls a query for 3.5 partitions. | A quarter of all calls, each of which costs about 0.5 ms outside ranking, or about 200 |
 | A witness only at the home partition | Three of five witness calls |
