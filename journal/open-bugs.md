@@ -70,7 +70,6 @@ No fix was tried for these. Many are what remains after a fix, and some have a d
 | 3 | [`lost_revocations_stop_routers`](bugs/lost_revocations_stop_routers.md) |
 | 3 | [`missed_split_waits_for_descendant`](bugs/missed_split_waits_for_descendant.md) |
 | 3 | [`read_waits_for_election`](bugs/read_waits_for_election.md) |
-| 3 | [`split_pauses_revocations`](bugs/split_pauses_revocations.md) |
 | 3 | [`damaged_text_keeps_lagging_replica_indexing`](bugs/damaged_text_keeps_lagging_replica_indexing.md) |
 | 3 | [`damaged_text_blocks_replacement_of_dead_node`](bugs/damaged_text_blocks_replacement_of_dead_node.md) |
 | 3 | [Leaderless partitions on starved cores](independent-tests.md#known-issues-that-a-script-did-not-reproduce), not reproduced, and the slow `init` of 200 nodes |

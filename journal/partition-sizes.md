@@ -31,7 +31,7 @@ A floor of 4 GiB in place of 2 saved only 5% of the partitions a query, and left
 
 - Later splits move more data, and a move of a large partition takes longer. On 24 nodes in three zones, 24% of the data moved in place of 18%, so that test's bound rose from 20 to 25%.
 - The largest organization of `large` is on 24 nodes, which then search 2.6 times the mean. [Readers](readers.md) correct that.
-- A split still pauses its partition in proportion to its documents. So a document counts as at least 4 KiB, which bounds a partition at 4 million.
+- A split still pauses its searches in proportion to its documents. So a document counts as at least 4 KiB, which bounds a partition at 4 million.
 
 ## A wrong guess
 
@@ -46,14 +46,42 @@ Six machines with the 10 GB of text that each has in `large` can answer that.
 
 **They do not keep up.** 20 GB in 20 organizations loaded in 132 s, and the moves ended 98 s later. A replica of 1 to 2 GB took 35 to 60 s, against 6.5 s a GB on an idle machine, and the three replicas of a partition move
 one after another, all fed by its leader. Several small partitions moved forth and back. The fullest node used 12.6 GB at the peak and 7.8 at the end.
-For the 41 GB of `large` that extrapolates to a quarter of an hour. Snapshots from followers, for all three replicas at once, are the next step.
+For the 41 GB of `large` that extrapolates to a quarter of an hour.
+
+## Keeping up with a load
+
+With [faster copies](copies.md), all replicas of a partition move at once. The model now has rounds of a second, a node that takes at most 110 MB/s of a load, and copies of 130 MB/s during it and 200 after it.
+These are its figures for 333 GB on 100 nodes, offered within 178 s, and one set of organization names. Each row builds on the last.
+
+| Policy | Load; then until settled, s | Moved share | Replicas that returned within 2 minutes | Fullest node at its peak, over the final mean | Partitions a query |
+| --- | --- | --- | --- | --- | --- |
+| Concurrent moves alone | 261; 18 | 0.46 | 171 | 1.9 | 2.57 |
+| An organization is cut by its size a minute later, up to 4 times its own | 183; 8 | 0.28 | 128 | 1.5 | 2.91 |
+| Balance within what the cluster gains in about 15 s, and no return during a load | 183; 17 | 0.16 | 0 | 1.1 | 3.01 |
+| **Only a partition with over half of a node's share of the load, while the others grow too** | **188; 13** | **0.16** | **3** | **1.4** | **2.72** |
+
+The outcome varies with the names. Over eight sets, the load took 182 to 201 s and settled 11 to 19 s later, and the peak was 1.1 to 2.0.
+One organization after another settles in 7 s, with 2.75 partitions a query. At 6 TB such a load moves 1.3 times the data, and leaves a node 11 peers.
+
+| Tried | Why not |
+| --- | --- |
+| Each partition's own growth alone | An organization that loaded alone was cut at a quarter of its limit: 3.5 partitions a query in place of 2.8, and four for 1.5 GB. |
+| Twice its size in place of four times | The load took 211 to 217 s. |
+| Expected sizes in the planner too | A sequential load moved 3.2 times the data, since each growing partition pushed the others away. |
+| No split during a move | No gain, and once 88 s until settled. |
+
+The planner can end in a local minimum of the search load. For 12 sets of names in `TestSearchesAndLeadersOfLargeOrganizationsSpreadOut`, 9 ended over 1.2 times the mean with moves in series, and 7 with concurrent ones.
+Moving the busiest node or the busiest partition first did not change that. It needs exchanges of two partitions.
 
 ## The pause of a split
 
 Splits of 320,000 documents paused their partitions for 0.4 to 0.9 s in that run, so one of 16 GiB would take 3 to 7 s (extrapolated). On an idle machine, the child's catalog takes 0.13 s for 500,000 documents,
-and then the parent's removals 0.16 s beside 0.14 s for the child's segments. Two designs remove that work from apply. Neither is built.
+and then the parent's removals 0.16 s beside 0.14 s for the child's segments. These designs remove that work from apply.
 
-| Design | Obstacle |
+| Design | Verdict |
 | --- | --- |
-| Apply writes only to the store until the catalogs are ready | Over 50 callers rely on the catalog being as current as the store, and queries would still wait. |
-| Both sides clone the catalog and the index, hide the other side's hashes in `View`, and delete them in the background | The index then has documents that the catalog lacks. That changes no score only where a table of statistics is used. This one is preferred. |
+| **Apply writes only to the store until the catalogs are ready** | Built. Over 50 callers rely on the catalog being as current as the store, so the division keeps the replica's lock, and only the change log passes it. Searches still wait. |
+| Both sides clone the catalog and the index, hide the other side's hashes in `View`, and delete them in the background | It would free searches too. But every reader of the catalog's pages must then filter, and the index has documents that the catalog lacks, which changes scores unless a table of statistics is used. |
+| Both sides are built ahead of the record, and follow the log until it | Exact, but it needs a second set of indexes in the parent's directory. |
+
+In `BenchmarkSplit`, with 500,000 documents, writes now wait 21 to 36 ms for the store's flush. Searches wait 264 to 377 ms, as both did before.

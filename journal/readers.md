@@ -10,7 +10,7 @@ milliseconds. In the run of dabfccc8 on 100 machines only one reader was added, 
 A partition's load is the time that its searches have run, plus 0.25 ms for each read, in cores. The planner divides it among the partition's nodes by their cores. It does not use the
 nodes' own measurements, which would lag behind each new reader by the smoothing time and add too many.
 
-Nodes are hot at a tenth of their cores. That is early, on purpose: a reader helps only after gigabytes have been copied.
+Nodes are hot at 35% of their cores. It was [a tenth](#on-24-machines) while a reader took minutes, as in the table below.
 Each reader also costs a copy in every build, so it needs nodes that are 1.4 times as busy as the others.
 
 `TestReadersEvenOutAZipfLoad` models the layout of `large`, with routers that fill the least loaded replica first. These are figures of a model, at a mean load of one core.
@@ -38,7 +38,7 @@ Each reader also costs a copy in every build, so it needs nodes that are 1.4 tim
   and snapshots follow the network's budget as segments do.
 - **Readers left within seconds of a fall of the load:** 9 of 31 within 8 s, after minutes of copying. A peak now fades by the partition's size.
 
-Neither change has run at that size. A partition still adds its readers one after another.
+Neither change has run at that size.
 
 ## On twelve machines
 
@@ -56,3 +56,13 @@ The largest of 20 organizations had 5.1 GB in one partition, and 3,500 queries a
 In both runs a quarter of all requests were degraded, nearly all of them the largest organization's stale answers. Its waits for the index averaged 3 ms, so lag was not the cause. My inference is that its refused puts left over
 1,024 documents awaiting their texts, since the generators repeat no refused edit, and every answer is then stale. Searches that [starve the indexing workers](load-spreading.md) are another candidate, and in both runs a replica had not indexed the load when the traffic began. [Neither was the cause](degraded-requests.md). Doubling the organization's least share of concurrent edits did not lower the refusals.
 In the second run, generators that lost 3 cores together were still the bottleneck in 7 of 16 windows; there were only three.
+
+## On 24 machines
+
+With [copies from all replicas](copies.md), a partition could add five readers at once. One run at the full load showed that the rule was then too eager.
+
+- **The cold first seconds of traffic brought ten readers,** although the busiest node had three idle cores and the p99 was 45 ms. The run ended with 24, which added a quarter to each build and left 3 GB of disk.
+- **Five at once were no faster in sum.** They shared three sources, and all arrived after 40 s. Two now start at a time.
+- **A stalled node reported 20 s of searches a second,** and a new controller acted on its first sample. It started ten more. A replica's load is now at most its cores, and a controller measures for 5 s first.
+
+A reader also needs the disk space for one more generation of its whole node, and is removed if a running build would lack space. In the model, the new threshold adds no reader at a mean load of one core, and 27 at two.

@@ -6,6 +6,6 @@
 
 **Cause** Records apply in order, and a replica learns the cut only from the split's record.
 
-**Fix** Open: not reached. [It needs a new record](k21_memberships_never_split.md).
+**Fix** The catalog is [divided beside the log](../partition-sizes.md#the-pause-of-a-split), and writes go to the store meanwhile. Searches still wait.
 
-**Test** The script, an expected failure. In its control, the partition does not split.
+**Test** The script, and `TestWritesProceedAndReadsWaitWhileASplitDividesTheCatalog`.
