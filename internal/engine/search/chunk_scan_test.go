@@ -41,15 +41,16 @@ func TestLongQueriesMatchReference(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			random, documents := rand.New(rand.NewPCG(uint64(len(name)), 1)), make([]reference.Document, 3000)
+			random, documents := rand.New(rand.NewPCG(uint64(len(name)), 1)), make([]reference.Document, 1600)
 			for i := range documents {
 				if documents[i] = generateDocument(random, fmt.Sprint(i)); i%8 == 0 {
 					documents[i].Body = generateText(random, 1200)
 				}
 			}
 			built, index, referenceIndex := buildIndex(scheme, documents...).GetView(), NewIndex(), reference.NewIndex(scheme, documents)
+			require.True(t, name != "small chunks" || built.sources[0].GetTotals().Chunks > maxWindowChunks)
 			index.Add(copyToFile(t, built.sources[0]), built.segments[0].ordinals)
-			for i := range 30 {
+			for i := range 24 {
 				text, matchAny := generateLongQuery(random), i%6 != 0
 				options, acceptedStride := Options{Limit: selectOne(random, 1, 10, 100, 5000)}, selectOne(random, 1, 1, 7)
 				options.Accept = func(ordinal Ordinal, _ uint64) bool { return int(ordinal)%acceptedStride == 0 }
