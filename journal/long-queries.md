@@ -81,6 +81,7 @@ Variants ran in one process, on the same queries in a rotating order, which repe
 | Prefetching the table's rows; the levels | −3%; −1% | −3%; +2% |
 | AVX-512 for adding levels; for marking | −3%; −2% | |
 | Listing a filter's candidates after the first seeds | −6% | |
+| Joining runs that are up to 128 documents apart: with 0.3%; 2% of the documents reassigned | 0%; −4% | |
 | The same scanner for the rare terms of short queries, which deleted 300 lines | −1% of short queries | −1%; +1% on real text |
 
 ## Options that were not chosen
@@ -110,10 +111,11 @@ Even the last column would not reach the target, because the rare terms, the tit
 | Seeds from sums that include the levels | They were all chunks of a few long documents, and did not fill the page. |
 | Counting the other terms in the seeds; evaluating only once a page of documents is pending | 2% and 4% slower |
 | Windows of 8,192 to 65,536 chunks, and 14 other settings of the constants | Within 7%, and most within 2% |
+| Runs in units of 16 documents, in place of 64 | 2% faster at best |
 | Measuring on one core | The catalog's grant lists were not built within the run, probably because that work yields its core. So no query had a mask, and all cost 2.3 times as much. |
 
 ## Next steps
 
 - Larger segments lower the fixed cost of each term and segment, and a threshold from the router saves up to 13%.
 - On small organizations the evaluator has a third of the time. It reads all positions of a document, although only its marked chunks can be the best.
-- A reassigned document brings its 63 neighbours into a run. Runs could be listed again from the marked chunks.
+- A reassigned document costs a seek in every list. A merge that restores the order by audience would remove that, and runs could be listed again from the marked chunks.

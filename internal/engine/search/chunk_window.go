@@ -12,6 +12,8 @@ const (
 	maxWindowChunks = 1 << 15
 	// Finding a run in a list costs as much as summing positionsPerRun positions.
 	positionsPerRun = 24
+	// A further run costs as much as maxRunGap further documents.
+	maxRunGap = 128
 	// These bound the memory of a window, but for 64 very long documents.
 	maxSpannedChunks, maxRunChunks, maxRunPositions = 1 << 18, 1 << 13, 1 << 21
 	maxJoinedPositions                              = 1 << 12
@@ -40,7 +42,7 @@ func listRuns(runs []documentRange, source *segment.Segment, table *segment.Chun
 			continue
 		}
 		end := min(first+64, documentCount)
-		if last := len(runs) - 1; last >= 0 && runs[last].end == first && table.GetFirstChunk(end)-table.GetFirstChunk(runs[last].first) <= maxRunChunks &&
+		if last := len(runs) - 1; last >= 0 && first-runs[last].end <= maxRunGap && table.GetFirstChunk(end)-table.GetFirstChunk(runs[last].first) <= maxRunChunks &&
 			source.GetStart(end)-source.GetStart(runs[last].first) <= maxRunPositions {
 			runs[last].end = end
 		} else {
