@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/frame"
@@ -23,6 +24,11 @@ const (
 	downloadBufferBytes = 256 << 10
 	// A client closes an unused connection after idleDownloadTimeout, long before the server would.
 	idleDownloadTimeout = 10 * time.Second
+	// The large responses of a server share totalSendBufferBytes, which Linux doubles. That bounds what a request's messages queue
+	// behind on a slow link, as no rate does (journal/worker-yield.md). A path longer than maxBoundedRoundTrip needs more in flight.
+	totalSendBufferBytes = 768 << 10
+	minSendBufferBytes   = 128 << 10
+	maxBoundedRoundTrip  = 5 * time.Millisecond
 )
 
 // DownloadHandler writes the response to request. After an error, the client's read fails.
@@ -41,11 +47,14 @@ func (s *Server) RegisterDownloadService(protocol string, handle DownloadHandler
 		defer cancel()
 		context.AfterFunc(ctx, func() { _ = ciphertext.Close() })
 		for err := error(nil); err == nil; {
-			response := &downloadWriter{httputil.NewChunkedWriter(connection), ciphertext}
+			response := &downloadWriter{chunks: httputil.NewChunkedWriter(connection), ciphertext: ciphertext, largeResponseCount: &s.largeResponseCount}
 			var request []byte
 			_ = connection.SetReadDeadline(time.Now().Add(idleConnectionTimeout)) // The read fails too.
 			if request, err = frame.ReadInto(connection, nil); err == nil {
 				err = handle(ctx, request, response)
+			}
+			if response.byteCount >= minSendBufferBytes {
+				s.largeResponseCount.Add(-1)
 			}
 			if err == nil {
 				err = errors.Join(response.chunks.Close(), response.flush())
@@ -57,10 +66,28 @@ func (s *Server) RegisterDownloadService(protocol string, handle DownloadHandler
 type downloadWriter struct {
 	chunks     io.WriteCloser
 	ciphertext *ciphertextBuffer
+	// largeResponseCount includes this response once byteCount has reached minSendBufferBytes.
+	largeResponseCount         *atomic.Int64
+	byteCount, sendBufferBytes int
+}
+
+// shareSendBuffer precedes a write of byteCount.
+func (w *downloadWriter) shareSendBuffer(byteCount int) {
+	wasLarge := w.byteCount >= minSendBufferBytes
+	if w.byteCount += byteCount; w.byteCount < minSendBufferBytes {
+		return
+	} else if !wasLarge {
+		w.largeResponseCount.Add(1)
+	}
+	shareBytes := max(totalSendBufferBytes/int(w.largeResponseCount.Load()), minSendBufferBytes)
+	if tcp, isTCP := w.ciphertext.Conn.(*socket); isTCP && shareBytes != w.sendBufferBytes && trySetSendBuffer(tcp.descriptor, shareBytes, maxBoundedRoundTrip) {
+		w.sendBufferBytes = shareBytes
+	}
 }
 
 func (w *downloadWriter) Write(data []byte) (int, error) {
 	for chunk := range slices.Chunk(data, downloadBufferBytes) {
+		w.shareSendBuffer(len(chunk))
 		_, err := w.chunks.Write(chunk)
 		if err = errors.Join(err, w.flush()); err != nil {
 			return 0, err

@@ -8,3 +8,5 @@ import (
 )
 
 func setRetransmissionTimeout(syscall.RawConn, time.Duration) error { return nil }
+
+func trySetSendBuffer(syscall.RawConn, int, time.Duration) bool { return false }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -54,6 +55,8 @@ type Server struct {
 	*grpc.Server
 	multiplexer *multiplexer
 	links       *linkAcceptor
+	// largeResponseCount is the number of running downloads that share totalSendBufferBytes.
+	largeResponseCount atomic.Int64
 }
 
 // RegisterLinkService makes the server run serve for each link of protocol. The link ends when serve returns.
@@ -130,7 +133,7 @@ func NewServer(credentials *Credentials, interceptors ...grpc.UnaryServerInterce
 			return handler(server, stream)
 		}),
 	)
-	return &Server{server, calls, links}
+	return &Server{Server: server, multiplexer: calls, links: links}
 }
 
 // RecoverPanic, when deferred by a goroutine of a handler, turns a panic into *err.
