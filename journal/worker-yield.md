@@ -3,7 +3,7 @@
 ## Problem
 
 On 100 machines at half of the load, a build raised the p99 of a plain round trip from 47 to 155 ms, and the query p99 from 315 to 719.
-The guess was that copies queue ahead of small messages in the network's tunnel. **It was wrong.** Each machine's samples of 2 s in that build, grouped by what the machine did:
+The guess was that copies queue ahead of small messages in the network's tunnel. **That was the smaller cause.** Each machine's samples of 2 s in that build, grouped by what the machine did:
 
 | Round trip p50; p90; p99, ms | Workers under 0.5 cores | 0.5 to 2 | Over 2 |
 | --- | --- | --- | --- |
@@ -11,7 +11,7 @@ The guess was that copies queue ahead of small messages in the network's tunnel.
 | 40 to 80 MB/s | 7; 28; 89 | 10; 40; 240 | 16; 56; 243 |
 | Over 120 MB/s | 10; 38; 83 | 12; 44; 318 | 14; 55; 273 |
 
-Cells have 28 to 643 samples, and a round trip also depends on its other machine. Without a build it was 5; 17; 47. Copies alone add 5 ms at their highest rate, and nothing beside busy workers. So their pacer stays as it is.
+Cells have 28 to 643 samples, and a round trip also depends on its other machine. Without a build it was 5; 17; 47. Copies alone add 5 ms at their highest rate, and nothing beside busy workers. They [showed later](#copies), once workers yielded.
 
 `SCHED_IDLE` ranks a task only within its scheduling group: a cgroup with the CPU controller, or with `sched_autogroup_enabled` a session. A process of another group, such as a tunnel,
 a sidecar proxy or a router in its own service, does not preempt a worker. It waits for the end of the worker's slice, and Linux even prefers that core for it, since it counts as idle.
@@ -37,7 +37,32 @@ The row for 100 µs also counted a few seconds without workers, which flatters i
 ## Decision
 
 - An idle-priority worker yields every 150 µs, between documents, blocks and terms. That costs up to a tenth of its cores. The encoding of one frequent term still runs for up to 10 ms, and merges do not yield.
-- A worker that gets under 40% of its pinned core is released for a second, and no longer for 0.1 s.
-- A node runs two workers for each free core, and one more. Three workers got only 1.9 of 3.1 cores, so fewer would cost throughput. More only take memory, whose first touch costs 2.5 ns a byte, and make a saturated node hold eleven units for 13 s.
+- A node runs three workers for each free core and one more, at most one on each core. More only take memory, whose first touch costs 2.5 ns a byte, and make a saturated node hold eleven units for 13 s.
+- Each stays pinned to its core unless it gets under a tenth of it.
 
-A time slice of 0.1 ms for the workers, through `sched_setattr`, changed nothing on the development machine.
+**The first version ran two workers for each free core, and left them unpinned nine tenths of the time.** On 24 machines at the full load, six such workers got 1.3 cores, and 1.15 cores stayed idle for all 40 s of the build.
+Serving leaves short gaps on every core, and Linux does not move a worker into them. Eight workers that were pinned half of the time had left 0.2.
+Pinning has its price: in a second probe, eight pinned and yielding workers got 3.8 cores, at a p50 of 4 to 9 ms and a p90 of 15 to 21. Without workers those were 3 to 9 and 4 to 22, with three of six machines at 4.
+
+On the development machine, neither a time slice of 0.1 ms through `sched_setattr`, nor a sleep of 40 µs after each 500, shortened round trips.
+
+## Copies
+
+In the builds on 24 machines, samples with over 1.5 cores of workers and few copies had round trips of 4; 13; 42 ms, against 4; 11; 48 without a build. Most of those that sent 130 to 200 MB/s had 7; 37; 169, and most above that 11; 75; 321.
+The pacer had raised their budgets to 220 to 370 MB/s, since it follows the mean wait.
+
+So the six machines also sent four TCP streams each, to two neighbors, beside pinned workers. The congestion control was BBR.
+
+| Streams | MB/s | p50, ms | p90 | p99 |
+| --- | --- | --- | --- | --- |
+| None | | 4 to 9 | 15 to 21 | 25 to 82 |
+| Unlimited | 152 to 329 | 29 to 45 | 50 to 103 | 75 to 221 |
+| At 200 MB/s | 132 to 189 | 15 to 44 | 30 to 77 | 50 to 198 |
+| At 130 MB/s | 111 to 128 | 11 to 38 | 25 to 83 | 37 to 230 |
+| `SO_SNDBUF` of 512 KiB each | 179 to 258 | 19 to 30 | 37 to 76 | 63 to 147 |
+| **256 KiB** | 142 to 225 | 14 to 20 | 27 to 40 | 43 to 69 |
+| **128 KiB** | 118 to 180 | 9 to 14 | 24 to 34 | 36 to 76 |
+| 256 KiB, at 200 MB/s | 142 to 175 | 12 to 19 | 27 to 61 | 44 to 215 |
+
+Without a bounded buffer, up to 13% of the small messages were lost, and with one none. **The bytes in flight matter, not the rate.** A node's large downloads now share send buffers of 768 KiB, with at least 128 KiB each.
+A path whose least round trip exceeds 5 ms keeps the kernel's sizing, since it needs more in flight.

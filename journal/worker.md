@@ -134,8 +134,7 @@ A virtual machine pays up to 2.7 ns for each byte of memory that its host has ye
 | --- | --- |
 | An idle-priority worker is kept up to one and a half times its budget. | One cold start for each worker, not for each unit |
 | The segment is assembled in the spent buffer of positions. | 445 to 397 MiB; 520 to 479 with `english` |
-| [Two workers for each free core, and one more](worker-yield.md#decision) | Six workers in place of eight at 2.5 free cores |
-| A partition is cut into 16 units, not 32. | Segments of 128 MiB from 2 GiB on, not from 4, for cheaper searches |
+| A partition is cut into 64 units, not 32, and large units are due earlier also beside small ones. | Units of 128 MiB only from 8 GiB on. With 16, for cheaper searches, the last units on 24 machines ran for 5 s after all others. |
 | A unit's texts are located by ordinal, and its documents attached in the order of their timestamps. | The two lookups by hash were 3.6% of the nodes' samples in that build. Not measured alone. |
 
 **Half of the worker's time is out of reach.** Of its 7.6 ns, zstd takes 1.6, analysis 1.9, inversion 0.8, and postings 1.8. The largest function takes 0.9, at 20 cycles a token.
@@ -156,3 +155,9 @@ Estimates from that run, in ns for each byte of text. With 2.5 free cores on eac
 
 So about 23 ns remain, or 31 s with 2.5 free cores and no tail. Each 0.01 of the index's size over the text's costs 0.3 ns.
 Receiving straight into the index cache, and writing from there with `O_DIRECT`, would save an estimated 1.4 ns.
+
+On 24 machines at the full load, with the first two changes and [remote workers](remote-workers.md), two builds of 84 GB took 47 and 44 s, and their gates 2.7 and 1.4 s. In the second, each text was indexed 1.03 times, at about 13 ns a byte.
+Readers added 24% to the copies. The last machine took 1.25 and 1.08 times as long as the median one.
+
+On one machine, `bench rebuild --profile standard --documents 750000 --warm-up 5s --serve 2s` shows **no gain.** 1add6cef made 19.6, 32.6 and 35.2 MB/s per core, and d3934be1, alternating with it, 17.7, 35.6 and 22.9.
+The three slow runs wrote under 800 MB/s and left 2 to 7 cores idle. In the others, workers took 14 ns a byte in either version.
