@@ -28,7 +28,7 @@ const (
 // pendingDocument is a document that may enter the page.
 type pendingDocument struct {
 	sourceIndex, document uint32
-	bound                 float64 // of its score, less planner.prefixBound
+	bound                 float64 // of its score, less planner.prefixBound; it includes the segmentPlan.boostFactor of its step
 }
 
 // ranker passes the documents that steps have proposed to the evaluator, those with the highest bounds first.
@@ -57,7 +57,7 @@ func (s *ranker) evaluateBands(isPartial bool) error {
 			// Each band reads all completions again.
 			bandSize = max(bandGrowth*bandGrowth*bandSize, 2*minPrefixBandSize)
 		}
-		minBound, threshold := selectBound(s.pending, s.filter.estimateProposalCount(bandSize)), s.getMinTermScore()
+		minBound, threshold := selectBound(s.pending, s.filter.estimateProposalCount(bandSize)), s.getMinPendingBound()
 		band, rest := s.band[:0], s.pending[:0]
 		if s.filter.options.Candidates != nil {
 			s.pending = s.selectCandidates(s.pending)
@@ -101,7 +101,7 @@ func (s *ranker) evaluateBand() error {
 	}
 	for documents := range slices.Chunk(s.band, maxCheckedCount) {
 		isChecked := s.filter.isSelective()
-		if documents = selectCompetitive(documents, s.getMinTermScore()); isChecked {
+		if documents = selectCompetitive(documents, s.getMinPendingBound()); isChecked {
 			documents = retainFlagged(documents, s.filter.checkDocuments(s.lookup.view, documents))
 		}
 		for batch := range s.evaluator.listBatches(documents) {
@@ -151,8 +151,8 @@ func (s *ranker) evaluateBatch(batch []pendingDocument, isChecked bool) error {
 	e, threshold := &s.evaluator, s.collector.threshold
 	e.remaining = e.remaining[:0]
 	for i, next := range batch {
-		if next.bound >= s.getMinTermScore() {
-			e.remaining, e.batch[i].bound = append(e.remaining, &e.batch[i]), next.bound+s.prefixBound
+		if next.bound >= s.getMinPendingBound() {
+			e.remaining, e.batch[i].bound = append(e.remaining, &e.batch[i]), next.bound/s.minBoostFactors[int(next.sourceIndex)-s.lookup.firstSource]+s.prefixBound
 		}
 	}
 	s.setPrefixScores()
@@ -229,8 +229,11 @@ func selectBound(documents []pendingDocument, count int) float64 {
 	return min(lowest+1/scale, highest)
 }
 
-// addPending makes documents, which remain of consideredCount, pending.
+// addPending makes documents of the current plan, which remain of consideredCount, pending.
 func (s *ranker) addPending(documents []pendingDocument, consideredCount int) error {
+	for i := 0; s.boostFactor < 1 && i < len(documents); i++ {
+		documents[i].bound *= s.boostFactor
+	}
 	s.pending = append(s.pending, documents...)
 	s.consideredCount += consideredCount
 	if err := s.lookup.AddWork(len(documents)); err != nil || s.usesMatchSet {

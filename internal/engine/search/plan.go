@@ -97,6 +97,10 @@ type segmentPlan struct {
 	// unrejected, unless nil, has the documents that searchPrefixesAlone may still add to the page.
 	unrejected documentSet
 	isFinished bool
+	// The documents that no step has considered lack searchedPairs, a subset of Boosts.Pairs with missingShare. So the adjacency
+	// boost multiplies their scores by at most boostFactor.
+	searchedPairs             uint32
+	missingShare, boostFactor float64
 	// mask is nil until unmaskedCount documents have repaid it.
 	mask           documentSet
 	unmaskedCount  int
@@ -169,8 +173,10 @@ type planner struct {
 	*segmentPlan            // of the segment that is being searched
 	termLists    []termList // for each segment of the pass and scored term
 	segmentWork  []int      // for each segment of the pass, as in the units of a workmeter.Meter
-	branchLists  []termList // of copyPlan
-	listPointers []*termList
+	// minBoostFactors has, for each segment of the pass, the lowest segmentPlan.boostFactor.
+	minBoostFactors []float64
+	branchLists     []termList // of copyPlan
+	listPointers    []*termList
 }
 
 // readPostings sets the postings of the view's segments from first to end, except in those that lack a required term.
@@ -221,11 +227,14 @@ func (p *segmentPlan) estimatePostingCount(q *queryplan.Plan) (count int) {
 func (s *planner) planSegments(first, end int) {
 	l, q, postingCount := s.lookup, s.query, 0
 	s.readPostings(first, end)
-	s.segmentWork = resetSlice(s.segmentWork, end-first)
+	s.segmentWork, s.minBoostFactors = resetSlice(s.segmentWork, end-first), s.minBoostFactors[:0]
+	for range end - first {
+		s.minBoostFactors = append(s.minBoostFactors, 1)
+	}
 	s.termLists = extendSlice(s.termLists[:0], (end-first)*q.ScoredCount)
 	s.listPointers = slices.Grow(s.listPointers[:0], len(s.termLists))
 	for i := first; i < end; i++ {
-		if plan := (segmentPlan{source: &l.view.segments[i], sourceIndex: uint32(i), postings: l.getPostings(i)}); s.planLists(&plan) {
+		if plan := (segmentPlan{source: &l.view.segments[i], sourceIndex: uint32(i), postings: l.getPostings(i), boostFactor: 1}); s.planLists(&plan) {
 			s.addPlans(plan)
 		}
 	}
@@ -278,7 +287,7 @@ func (s *planner) planLists(plan *segmentPlan) bool {
 func (s *planner) visitSegments(visit func() error) error {
 	for i := range s.plans {
 		if s.segmentPlan = &s.plans[i]; i+2 < len(s.plans) {
-			s.plans[i+2].prefetchLists(s.getMinTermScore())
+			s.plans[i+2].prefetchLists(s.getMinPendingBound() / s.plans[i+2].boostFactor)
 		}
 		startWork := s.lookup.GetTotalWork()
 		if err := visit(); err != nil {

@@ -12,10 +12,13 @@ const championBatchSize = 4096
 // ruledOut is the bound of a document that cannot match, or that an earlier step has considered.
 var ruledOut = math.Inf(-1)
 
-// getMinTermScore returns a little less than what the terms must add to the score of a competitive document.
-func (s *planner) getMinTermScore() float64 {
+// getMinPendingBound returns a little less than the bound of a competitive pendingDocument.
+func (s *planner) getMinPendingBound() float64 {
 	return s.collector.threshold - s.prefixBound - roundingSlack
 }
+
+// getMinTermScore returns a little less than the sum of the terms' weights in a competitive document of the current plan.
+func (s *planner) getMinTermScore() float64 { return s.getMinPendingBound() / s.boostFactor }
 
 // prober bounds some documents of the planner's current segment, by looking each up in the terms' lists.
 type prober struct {

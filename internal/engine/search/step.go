@@ -14,6 +14,8 @@ type stepper struct {
 	prober  *prober
 	scanner *windowScanner
 	ranker  *ranker
+
+	pair queryplan.Sequence // of searchPairs
 }
 
 // takeStep makes some competitive documents of s.source that have a scored term pending.
@@ -21,8 +23,15 @@ func (s *stepper) takeStep() error {
 	if s.isFinished = s.isFinished || len(s.lists) == 0 || sumBounds(s.lists) < s.getMinTermScore(); s.isFinished {
 		return nil
 	}
-	if list := s.selectChampions(); list != nil {
+	list := s.selectChampions()
+	if hasRead, err := s.searchPairs(list); hasRead || sumBounds(s.lists) < s.getMinTermScore() {
+		return err
+	} else if list != nil {
 		return s.searchChampions(list)
+	}
+	if s.hasLooseBounds() {
+		s.isFinished = true
+		return s.scanner.chunks.searchChunks()
 	}
 	if rarest := s.lists[0]; s.isRarestSearchedAlone() {
 		err := s.searchList(rarest, nil)
@@ -54,6 +63,12 @@ func (s *stepper) searchListed() error {
 	return s.proposeDocuments(nil)
 }
 
+// estimateIntersectionCost returns the cost of looking up each position of one list in another.
+func estimateIntersectionCost(list, other *termList) float64 {
+	count := float64(list.GetCount())
+	return min(denseProbeCost*count+passedPositionCost*float64(other.GetCount()), sparseProbeCost*count)
+}
+
 // phraseDriver is a phrase that every match contains, and the list of its rarest token.
 type phraseDriver struct {
 	phrase *queryplan.Sequence
@@ -77,8 +92,7 @@ func (s *stepper) selectPhraseDriver() (best phraseDriver) {
 		if lists[0] == nil {
 			continue
 		}
-		count := float64(lists[0].GetCount())
-		cost := min(denseProbeCost*count+passedPositionCost*float64(cmp.Or(lists[1], lists[0]).GetCount()), sparseProbeCost*count)
+		cost := estimateIntersectionCost(lists[0], cmp.Or(lists[1], lists[0]))
 		if lists[0] == s.lists[0] {
 			cost = min(cost, checkedDocumentCost*float64(s.lists[0].DocumentCount))
 		}
@@ -92,6 +106,14 @@ func (s *stepper) selectPhraseDriver() (best phraseDriver) {
 // isDrivenByPhrase reports whether the occurrences of a phrase rule out more than bounds do.
 func (s *stepper) isDrivenByPhrase(driver phraseDriver) bool {
 	return driver.list == s.lists[0] && driver.list.Levels == nil || s.isRare(driver.phrase) && s.getMinTermScore() < prunedShare*sumBounds(s.lists)
+}
+
+// hasLooseBounds reports whether so many documents reach the threshold by the sum of their terms' best chunks that summing by chunk costs less.
+func (s *stepper) hasLooseBounds() bool {
+	const documentsPerMatch, minDocumentCount, maxThresholdShare = 16, 2048, 0.75
+	documentCount := int(s.source.documentCount)
+	return len(s.lists) > 1 && len(s.listed)+len(s.phrases) == 0 && documentCount >= minDocumentCount && s.collector.threshold > 0 &&
+		s.lists[0].DocumentCount*documentsPerMatch > documentCount && s.getMinTermScore() < maxThresholdShare*sumBounds(s.lists)
 }
 
 // isDrivenByRarest reports whether probing the other lists for the documents of the rarest costs less than windows.
