@@ -76,7 +76,6 @@ No fix was tried for these. Many are what remains after a fix, and some have a d
 | 3 | [HAProxy's 503 for administrative requests after two routers stop](bugs/haproxy_retries_between_stopped_routers.md) |
 | 3 | [Handshakes that keep a TLS router with little CPU time overloaded](steal-time.md) |
 | 4 | [`buffered_upload_times_out_while_it_progresses`](bugs/buffered_upload_times_out_while_it_progresses.md) |
-| 4 | [`change_to_tfidf_slows_searches`](bugs/change_to_tfidf_slows_searches.md) |
 | 4 | [`feed_page_waits_for_silent_partition`](bugs/feed_page_waits_for_silent_partition.md) |
 | 4 | [`full_log_disk_loses_audit_entry_of_refusal`](bugs/full_log_disk_loses_audit_entry_of_refusal.md) |
 | 4 | [`many_matching_identifiers_refuse_passages`](bugs/many_matching_identifiers_refuse_passages.md) |

@@ -7,7 +7,7 @@
 | `title_correction_outranks_exact_title` | Two rules meet. `title:` changes no score, so the body's `form` counts in full, and the correction makes that document a hit. A fix needs a weight for each field in terms, prefixes, boosts and the reference, and would reorder the exact hits. It was not built. |
 | `many_matching_identifiers_refuse_passages` | The best chunks are chosen from all occurrences of a text, which are held at once. Sections cannot be scored in turn, since respellings arrive in a second pass. It was not built. |
 | `late_volume_loses_text_after_peers_restart` | A node that deletes a replica sends only the texts that others know to be damaged. Any removal has this risk for damage that no pass has found yet. A fix needs removed replicas to stay readable for peers until those have verified their texts. [That was not built](last-intact-text.md). |
-| `change_to_tfidf_slows_searches` | [Shared indexes](shared-indexes.md#a-wrong-guess) chose it over a full build, which `--full` still gives. Not sharing would break the promise that a change of the scorer rebuilds nothing. With three common words and 100,000 documents, 200 searches took 8.1 and 8.5 s of CPU time, against 0.13 and 0.24. |
+| `change_to_tfidf_slows_searches`, [fixed later](bugs/change_to_tfidf_slows_searches.md) | [Shared indexes](shared-indexes.md#a-wrong-guess) chose it over a full build, which `--full` still gives. Not sharing would break the promise that a change of the scorer rebuilds nothing. With three common words and 100,000 documents, 200 searches took 8.1 and 8.5 s of CPU time, against 0.13 and 0.24. |
 
 ## Leads that did not reproduce
 

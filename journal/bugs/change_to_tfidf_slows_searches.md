@@ -6,6 +6,8 @@
 
 **Cause** The new generation shares the segments that were built for BM25.
 
-**Fix** Open: not reached. A full build, which `--full` gives, was [rejected as the default](../search-limits.md).
+**Fix** Such a change no longer shares the index. On 4 GB, short queries took 27 ms in place of 0.4, so a busy organization would be overloaded before its rewrites ended.
+Those cost about 2.5 ns a byte on each of three replicas, and a build costs 8 to 15 once. A tighter bound is impossible for frequent terms, since a high BM25 impact can come from a chunk of any length.
+A rollback to TF-IDF still meets the segments that merges have rewritten for BM25 meanwhile.
 
-**Test** The script, an expected failure. Its control makes two full builds.
+**Test** The script, and `TestTFIDFSharesNoIndexOfBM25`.

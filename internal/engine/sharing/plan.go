@@ -28,7 +28,8 @@ type planner struct {
 }
 
 // PlanIndexes sets the indexes of a new generation, which needs its ID and UUID. Each organization keeps its index in a ready
-// generation of configuration that analyzes it alike. The others get one new index for each analysis. configuration may be nil.
+// generation of configuration that analyzes it alike, except after a change from BM25 to TF-IDF.
+// The others get one new index for each analysis. configuration may be nil.
 func PlanIndexes(generation *pb.Generation, configuration *pb.Configuration) error {
 	planned, err := ParseLayout(generation)
 	if err != nil {
@@ -88,10 +89,13 @@ func (p *planner) assignOrgs(orgs []string) (uses []*pb.IndexUse, listedBytes in
 func IsSameIndex(a, b *pb.IndexUse) bool { return a.Id == b.Id && bytes.Equal(a.Uuid, b.Uuid) }
 
 func (p *planner) chooseIndex(org string) *pb.IndexUse {
-	required := p.getAnalysis(p.scheme.ResolveOrg(org))
+	scheme := p.scheme.ResolveOrg(org)
+	required := p.getAnalysis(scheme)
 	for _, source := range p.sources {
-		use := source.Uses[source.FindUse(org)]
-		if p.getAnalysis(source.Scheme.ResolveOrg(org)) == required && (p.onlySharedIndex == nil || IsSameIndex(use, p.onlySharedIndex)) {
+		use, sourceScheme := source.Uses[source.FindUse(org)], source.Scheme.ResolveOrg(org)
+		// The impacts of BM25 bound no score of TF-IDF, and rewriting them on each replica costs as much as indexing once.
+		hasBounds := scheme.Scorer.Type != analysis.ScorerTFIDF || sourceScheme.Scorer.Type == analysis.ScorerTFIDF
+		if p.getAnalysis(sourceScheme) == required && hasBounds && (p.onlySharedIndex == nil || IsSameIndex(use, p.onlySharedIndex)) {
 			return use
 		}
 	}

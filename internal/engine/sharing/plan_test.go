@@ -70,6 +70,18 @@ func TestOrgSharesExactlyTheReadyIndexesWithItsAnalysis(t *testing.T) {
 	}
 }
 
+func TestTFIDFSharesNoIndexOfBM25(t *testing.T) {
+	for types, isShared := range map[[2]string]bool{{"bm25", "tfidf"}: false, {"tfidf", "bm25"}: true, {"tfidf", "tfidf"}: true} {
+		var generations [2]*pb.Generation
+		for i, scorerType := range types {
+			scheme := fmt.Appendf(nil, `{"analyzer":{"tokenizer":"simple"},"scorer":{"type":%q}}`, scorerType)
+			generations[i] = &pb.Generation{Id: uint64(i + 1), Uuid: make([]byte, 16), Scheme: scheme, Ready: true}
+		}
+		require.NoError(t, PlanIndexes(generations[1], &pb.Configuration{Generations: generations[:1]}))
+		require.Equal(t, isShared, ListUses(generations[1])[0].Id == 1, types)
+	}
+}
+
 func TestScopeOperationsEqualThoseOfSets(t *testing.T) {
 	var scopes []Scope
 	for _, orgs := range [][]string{nil, {"a"}, {"b"}, {"a", "b"}, {"b", "c"}} {
