@@ -37,7 +37,7 @@ Each entry has the argument. None is a formal proof.
 | --- | --- | --- |
 | 1 | [`changed_row_returns_revoked_document`](bugs/changed_row_returns_revoked_document.md) | Outside the fault model. [Four options were rejected on paper](replication-limits.md#a-row-that-changes-without-a-record). |
 | 1 | [`earlier_export_publishes_text_before_redaction`](bugs/earlier_export_publishes_text_before_redaction.md) | Two histories give the same file. |
-| 1 | [`k6_two_old_disks`](bugs/k6_two_old_disks.md) | The state equals that after a power loss. |
+| 1 | [`two_old_disks_and_restarted_routers`](bugs/k6_two_old_disks.md) | The state equals that after a power loss. |
 | 1 | [`mistake_repaired_before_0_2_0_wins_again`](bugs/mistake_repaired_before_0_2_0_wins_again.md) | The mistaken version is stored nowhere, except in a few registers of 6ac343d. |
 | 1 | [`restored_disks_revive_token`](bugs/restored_disks_revive_token.md) | The state equals that after a power loss. |
 | 1 | [`second_history_stays_undetected`](bugs/second_history_stays_undetected.md) | No message passes between the histories. |

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Two disks that are restored across reboots silently undo a revocation that only they held.
+"""Two disks that are restored across reboots silently undid a revocation that only they held, through the router that had acknowledged it.
 
 With --control, one of the machines does not reboot, and its mark stops the partition.
 """
@@ -9,7 +9,7 @@ import traceback
 from local_cluster import poll_until, start_cluster
 
 
-def run_scenario(is_control: bool) -> tuple[str, object, bool]:
+def run_scenario(is_control: bool, restarts_router: bool) -> tuple[str, object, bool]:
     with start_cluster("--routers", "1", "--partitions", "1") as cluster:
         cluster.put_document("revoked", 1, "ticket")
         *restored_nodes, lagging_node = cluster.nodes
@@ -24,19 +24,25 @@ def run_scenario(is_control: bool) -> tuple[str, object, bool]:
             node.remove_mark()
         for node in restored_nodes:
             node.restore_disk()
-        for node in cluster.nodes:
-            node.start_process()
+        if restarts_router:
+            cluster.routers[0].stop_process()
+        for process in cluster.nodes + (cluster.routers if restarts_router else []):
+            process.start_process()
         poll_until(lambda: cluster.summarize_search()[0] == 200, 15)
         actual = cluster.summarize_search()
         return "503, or no hit", actual, actual[0] == 503 or actual[-1] == []
 
 
-if __name__ == "__main__":
+def run_case(restarts_router: bool) -> None:
     try:
-        expected, actual, is_correct = run_scenario(is_control="--control" in sys.argv[1:])
+        expected, actual, is_correct = run_scenario("--control" in sys.argv[1:], restarts_router)
     except Exception:
         traceback.print_exc()
         print("setup failed")
         sys.exit(2)
     print(f"expected: {expected}; actual: {actual}")
     sys.exit(0 if is_correct else 1)
+
+
+if __name__ == "__main__":
+    run_case(restarts_router=False)

@@ -431,7 +431,9 @@ func (x *WriteResult) GetRefusedVersions() *VersionBounds {
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each of the first operations, at least one. The others were not applied.
-	Results       []*WriteResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	Results []*WriteResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// At or after the record, if there was one.
+	Acknowledged  *AcknowledgedEntry `protobuf:"bytes,2,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +471,13 @@ func (*WriteResponse) Descriptor() ([]byte, []int) {
 func (x *WriteResponse) GetResults() []*WriteResult {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *WriteResponse) GetAcknowledged() *AcknowledgedEntry {
+	if x != nil {
+		return x.Acknowledged
 	}
 	return nil
 }
@@ -2423,9 +2432,10 @@ const file_data_proto_rawDesc = "" +
 	"\vacl_version\x18\x19 \x01(\x03R\n" +
 	"aclVersion\x12!\n" +
 	"\frepair_token\x18\x1a \x01(\x06R\vrepairToken\x12F\n" +
-	"\x10refused_versions\x18\x1b \x01(\v2\x1b.genswitch.v1.VersionBoundsR\x0frefusedVersions\"D\n" +
+	"\x10refused_versions\x18\x1b \x01(\v2\x1b.genswitch.v1.VersionBoundsR\x0frefusedVersions\"\x89\x01\n" +
 	"\rWriteResponse\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.genswitch.v1.WriteResultR\aresults\"\xef\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.genswitch.v1.WriteResultR\aresults\x12C\n" +
+	"\facknowledged\x18\x02 \x01(\v2\x1f.genswitch.v1.AcknowledgedEntryR\facknowledged\"\xef\x02\n" +
 	"\rAppendRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0fclose_timestamp\x18\x02 \x01(\x06R\x0ecloseTimestamp\x12A\n" +
@@ -2688,31 +2698,32 @@ var file_data_proto_goTypes = []any{
 	(*GetErasureResponse)(nil),      // 28: genswitch.v1.GetErasureResponse
 	(*Operation)(nil),               // 29: genswitch.v1.Operation
 	(*VersionBounds)(nil),           // 30: genswitch.v1.VersionBounds
-	(*Configuration)(nil),           // 31: genswitch.v1.Configuration
-	(*KeyRange)(nil),                // 32: genswitch.v1.KeyRange
-	(*CutRecord)(nil),               // 33: genswitch.v1.CutRecord
-	(*CutResult)(nil),               // 34: genswitch.v1.CutResult
-	(*ACL)(nil),                     // 35: genswitch.v1.ACL
-	(*Key)(nil),                     // 36: genswitch.v1.Key
-	(*Split)(nil),                   // 37: genswitch.v1.Split
-	(*GetRegisterRequest)(nil),      // 38: genswitch.v1.GetRegisterRequest
-	(*ListRepairsRequest)(nil),      // 39: genswitch.v1.ListRepairsRequest
-	(*GetRevisionRequest)(nil),      // 40: genswitch.v1.GetRevisionRequest
-	(*GetACLRequest)(nil),           // 41: genswitch.v1.GetACLRequest
-	(*ListMembersRequest)(nil),      // 42: genswitch.v1.ListMembersRequest
-	(*GetSynonymsRequest)(nil),      // 43: genswitch.v1.GetSynonymsRequest
-	(*InstallLinesRequest)(nil),     // 44: genswitch.v1.InstallLinesRequest
-	(*AdvanceRestoreRequest)(nil),   // 45: genswitch.v1.AdvanceRestoreRequest
-	(*InspectRestoreRequest)(nil),   // 46: genswitch.v1.InspectRestoreRequest
-	(*RegisterStatus)(nil),          // 47: genswitch.v1.RegisterStatus
-	(*ListRepairsResponse)(nil),     // 48: genswitch.v1.ListRepairsResponse
-	(*GetRevisionResponse)(nil),     // 49: genswitch.v1.GetRevisionResponse
-	(*GetACLResponse)(nil),          // 50: genswitch.v1.GetACLResponse
-	(*ListMembersResponse)(nil),     // 51: genswitch.v1.ListMembersResponse
-	(*GetSynonymsResponse)(nil),     // 52: genswitch.v1.GetSynonymsResponse
-	(*InstallLinesResponse)(nil),    // 53: genswitch.v1.InstallLinesResponse
-	(*AdvanceRestoreResponse)(nil),  // 54: genswitch.v1.AdvanceRestoreResponse
-	(*InspectRestoreResponse)(nil),  // 55: genswitch.v1.InspectRestoreResponse
+	(*AcknowledgedEntry)(nil),       // 31: genswitch.v1.AcknowledgedEntry
+	(*Configuration)(nil),           // 32: genswitch.v1.Configuration
+	(*KeyRange)(nil),                // 33: genswitch.v1.KeyRange
+	(*CutRecord)(nil),               // 34: genswitch.v1.CutRecord
+	(*CutResult)(nil),               // 35: genswitch.v1.CutResult
+	(*ACL)(nil),                     // 36: genswitch.v1.ACL
+	(*Key)(nil),                     // 37: genswitch.v1.Key
+	(*Split)(nil),                   // 38: genswitch.v1.Split
+	(*GetRegisterRequest)(nil),      // 39: genswitch.v1.GetRegisterRequest
+	(*ListRepairsRequest)(nil),      // 40: genswitch.v1.ListRepairsRequest
+	(*GetRevisionRequest)(nil),      // 41: genswitch.v1.GetRevisionRequest
+	(*GetACLRequest)(nil),           // 42: genswitch.v1.GetACLRequest
+	(*ListMembersRequest)(nil),      // 43: genswitch.v1.ListMembersRequest
+	(*GetSynonymsRequest)(nil),      // 44: genswitch.v1.GetSynonymsRequest
+	(*InstallLinesRequest)(nil),     // 45: genswitch.v1.InstallLinesRequest
+	(*AdvanceRestoreRequest)(nil),   // 46: genswitch.v1.AdvanceRestoreRequest
+	(*InspectRestoreRequest)(nil),   // 47: genswitch.v1.InspectRestoreRequest
+	(*RegisterStatus)(nil),          // 48: genswitch.v1.RegisterStatus
+	(*ListRepairsResponse)(nil),     // 49: genswitch.v1.ListRepairsResponse
+	(*GetRevisionResponse)(nil),     // 50: genswitch.v1.GetRevisionResponse
+	(*GetACLResponse)(nil),          // 51: genswitch.v1.GetACLResponse
+	(*ListMembersResponse)(nil),     // 52: genswitch.v1.ListMembersResponse
+	(*GetSynonymsResponse)(nil),     // 53: genswitch.v1.GetSynonymsResponse
+	(*InstallLinesResponse)(nil),    // 54: genswitch.v1.InstallLinesResponse
+	(*AdvanceRestoreResponse)(nil),  // 55: genswitch.v1.AdvanceRestoreResponse
+	(*InspectRestoreResponse)(nil),  // 56: genswitch.v1.InspectRestoreResponse
 }
 var file_data_proto_depIdxs = []int32{
 	29, // 0: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
@@ -2720,76 +2731,77 @@ var file_data_proto_depIdxs = []int32{
 	0,  // 2: genswitch.v1.WriteResult.acl_outcome:type_name -> genswitch.v1.Outcome
 	30, // 3: genswitch.v1.WriteResult.refused_versions:type_name -> genswitch.v1.VersionBounds
 	3,  // 4: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
-	31, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
-	32, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
-	33, // 7: genswitch.v1.AppendRequest.cut:type_name -> genswitch.v1.CutRecord
-	32, // 8: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
-	34, // 9: genswitch.v1.AppendResponse.cut:type_name -> genswitch.v1.CutResult
-	7,  // 10: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
-	29, // 11: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
-	35, // 12: genswitch.v1.GetDocumentResponse.unreadable_acl:type_name -> genswitch.v1.ACL
-	7,  // 13: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
-	12, // 14: genswitch.v1.ResolveUserResponse.changed_groups:type_name -> genswitch.v1.ChangedGroups
-	1,  // 15: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
-	14, // 16: genswitch.v1.ReadChangesRequest.revocations:type_name -> genswitch.v1.Change
-	32, // 17: genswitch.v1.ReadChangesRequest.range:type_name -> genswitch.v1.KeyRange
-	29, // 18: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
-	32, // 19: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
-	14, // 20: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
-	32, // 21: genswitch.v1.ReadRevocationsResponse.range:type_name -> genswitch.v1.KeyRange
-	14, // 22: genswitch.v1.ReadRevocationsResponse.revocations:type_name -> genswitch.v1.Change
-	32, // 23: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
-	36, // 24: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
-	37, // 25: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
-	32, // 26: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
-	32, // 27: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
-	24, // 28: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
-	25, // 29: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
-	2,  // 30: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
-	5,  // 31: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
-	8,  // 32: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
-	38, // 33: genswitch.v1.Data.GetRegister:input_type -> genswitch.v1.GetRegisterRequest
-	39, // 34: genswitch.v1.Data.ListRepairs:input_type -> genswitch.v1.ListRepairsRequest
-	10, // 35: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
-	13, // 36: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
-	16, // 37: genswitch.v1.Data.ReadRevocations:input_type -> genswitch.v1.ReadRevocationsRequest
-	18, // 38: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
-	19, // 39: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
-	40, // 40: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
-	27, // 41: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
-	41, // 42: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
-	42, // 43: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
-	43, // 44: genswitch.v1.Data.GetSynonyms:input_type -> genswitch.v1.GetSynonymsRequest
-	44, // 45: genswitch.v1.Data.InstallLines:input_type -> genswitch.v1.InstallLinesRequest
-	45, // 46: genswitch.v1.Data.AdvanceRestore:input_type -> genswitch.v1.AdvanceRestoreRequest
-	46, // 47: genswitch.v1.Data.InspectRestore:input_type -> genswitch.v1.InspectRestoreRequest
-	21, // 48: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	23, // 49: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	4,  // 50: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	6,  // 51: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	9,  // 52: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	47, // 53: genswitch.v1.Data.GetRegister:output_type -> genswitch.v1.RegisterStatus
-	48, // 54: genswitch.v1.Data.ListRepairs:output_type -> genswitch.v1.ListRepairsResponse
-	11, // 55: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	15, // 56: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	17, // 57: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
-	20, // 58: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	20, // 59: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	49, // 60: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
-	28, // 61: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
-	50, // 62: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
-	51, // 63: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
-	52, // 64: genswitch.v1.Data.GetSynonyms:output_type -> genswitch.v1.GetSynonymsResponse
-	53, // 65: genswitch.v1.Data.InstallLines:output_type -> genswitch.v1.InstallLinesResponse
-	54, // 66: genswitch.v1.Data.AdvanceRestore:output_type -> genswitch.v1.AdvanceRestoreResponse
-	55, // 67: genswitch.v1.Data.InspectRestore:output_type -> genswitch.v1.InspectRestoreResponse
-	22, // 68: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	26, // 69: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	50, // [50:70] is the sub-list for method output_type
-	30, // [30:50] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	31, // 5: genswitch.v1.WriteResponse.acknowledged:type_name -> genswitch.v1.AcknowledgedEntry
+	32, // 6: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
+	33, // 7: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
+	34, // 8: genswitch.v1.AppendRequest.cut:type_name -> genswitch.v1.CutRecord
+	33, // 9: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
+	35, // 10: genswitch.v1.AppendResponse.cut:type_name -> genswitch.v1.CutResult
+	7,  // 11: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
+	29, // 12: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
+	36, // 13: genswitch.v1.GetDocumentResponse.unreadable_acl:type_name -> genswitch.v1.ACL
+	7,  // 14: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
+	12, // 15: genswitch.v1.ResolveUserResponse.changed_groups:type_name -> genswitch.v1.ChangedGroups
+	1,  // 16: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
+	14, // 17: genswitch.v1.ReadChangesRequest.revocations:type_name -> genswitch.v1.Change
+	33, // 18: genswitch.v1.ReadChangesRequest.range:type_name -> genswitch.v1.KeyRange
+	29, // 19: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
+	33, // 20: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
+	14, // 21: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
+	33, // 22: genswitch.v1.ReadRevocationsResponse.range:type_name -> genswitch.v1.KeyRange
+	14, // 23: genswitch.v1.ReadRevocationsResponse.revocations:type_name -> genswitch.v1.Change
+	33, // 24: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
+	37, // 25: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
+	38, // 26: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
+	33, // 27: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
+	33, // 28: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
+	24, // 29: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
+	25, // 30: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
+	2,  // 31: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
+	5,  // 32: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
+	8,  // 33: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
+	39, // 34: genswitch.v1.Data.GetRegister:input_type -> genswitch.v1.GetRegisterRequest
+	40, // 35: genswitch.v1.Data.ListRepairs:input_type -> genswitch.v1.ListRepairsRequest
+	10, // 36: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
+	13, // 37: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
+	16, // 38: genswitch.v1.Data.ReadRevocations:input_type -> genswitch.v1.ReadRevocationsRequest
+	18, // 39: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
+	19, // 40: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
+	41, // 41: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
+	27, // 42: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
+	42, // 43: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
+	43, // 44: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
+	44, // 45: genswitch.v1.Data.GetSynonyms:input_type -> genswitch.v1.GetSynonymsRequest
+	45, // 46: genswitch.v1.Data.InstallLines:input_type -> genswitch.v1.InstallLinesRequest
+	46, // 47: genswitch.v1.Data.AdvanceRestore:input_type -> genswitch.v1.AdvanceRestoreRequest
+	47, // 48: genswitch.v1.Data.InspectRestore:input_type -> genswitch.v1.InspectRestoreRequest
+	21, // 49: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	23, // 50: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	4,  // 51: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	6,  // 52: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	9,  // 53: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	48, // 54: genswitch.v1.Data.GetRegister:output_type -> genswitch.v1.RegisterStatus
+	49, // 55: genswitch.v1.Data.ListRepairs:output_type -> genswitch.v1.ListRepairsResponse
+	11, // 56: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	15, // 57: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	17, // 58: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
+	20, // 59: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	20, // 60: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	50, // 61: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	28, // 62: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
+	51, // 63: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
+	52, // 64: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
+	53, // 65: genswitch.v1.Data.GetSynonyms:output_type -> genswitch.v1.GetSynonymsResponse
+	54, // 66: genswitch.v1.Data.InstallLines:output_type -> genswitch.v1.InstallLinesResponse
+	55, // 67: genswitch.v1.Data.AdvanceRestore:output_type -> genswitch.v1.AdvanceRestoreResponse
+	56, // 68: genswitch.v1.Data.InspectRestore:output_type -> genswitch.v1.InspectRestoreResponse
+	22, // 69: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	26, // 70: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	51, // [51:71] is the sub-list for method output_type
+	31, // [31:51] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }

@@ -35,8 +35,10 @@ type MultiplexedCall struct {
 	ForwardNodeId  uint64      `protobuf:"fixed64,5,opt,name=forward_node_id,json=forwardNodeId,proto3" json:"forward_node_id,omitempty"`
 	ForwardTraffic int32       `protobuf:"varint,6,opt,name=forward_traffic,json=forwardTraffic,proto3" json:"forward_traffic,omitempty"`
 	TokenCheck     *TokenCheck `protobuf:"bytes,46,opt,name=token_check,json=tokenCheck,proto3" json:"token_check,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last ones that the caller knows, of the partitions that the request concerns.
+	Acknowledged  []*AcknowledgedEntry `protobuf:"bytes,7,rep,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MultiplexedCall) Reset() {
@@ -118,6 +120,13 @@ func (x *MultiplexedCall) GetTokenCheck() *TokenCheck {
 	return nil
 }
 
+func (x *MultiplexedCall) GetAcknowledged() []*AcknowledgedEntry {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return nil
+}
+
 type MultiplexedReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -191,7 +200,7 @@ var File_multiplexer_proto protoreflect.FileDescriptor
 
 const file_multiplexer_proto_rawDesc = "" +
 	"\n" +
-	"\x11multiplexer.proto\x12\fgenswitch.v1\x1a\verror.proto\x1a\vtoken.proto\"\x90\x02\n" +
+	"\x11multiplexer.proto\x12\fgenswitch.v1\x1a\verror.proto\x1a\frecord.proto\x1a\vtoken.proto\"\xd5\x02\n" +
 	"\x0fMultiplexedCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12/\n" +
@@ -200,7 +209,8 @@ const file_multiplexer_proto_rawDesc = "" +
 	"\x0fforward_node_id\x18\x05 \x01(\x06R\rforwardNodeId\x12'\n" +
 	"\x0fforward_traffic\x18\x06 \x01(\x05R\x0eforwardTraffic\x129\n" +
 	"\vtoken_check\x18. \x01(\v2\x18.genswitch.v1.TokenCheckR\n" +
-	"tokenCheck\"\x94\x01\n" +
+	"tokenCheck\x12C\n" +
+	"\facknowledged\x18\a \x03(\v2\x1f.genswitch.v1.AcknowledgedEntryR\facknowledged\"\x94\x01\n" +
 	"\x10MultiplexedReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12/\n" +
@@ -221,19 +231,21 @@ func file_multiplexer_proto_rawDescGZIP() []byte {
 
 var file_multiplexer_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_multiplexer_proto_goTypes = []any{
-	(*MultiplexedCall)(nil),  // 0: genswitch.v1.MultiplexedCall
-	(*MultiplexedReply)(nil), // 1: genswitch.v1.MultiplexedReply
-	(*TokenCheck)(nil),       // 2: genswitch.v1.TokenCheck
-	(*ErrorDetail)(nil),      // 3: genswitch.v1.ErrorDetail
+	(*MultiplexedCall)(nil),   // 0: genswitch.v1.MultiplexedCall
+	(*MultiplexedReply)(nil),  // 1: genswitch.v1.MultiplexedReply
+	(*TokenCheck)(nil),        // 2: genswitch.v1.TokenCheck
+	(*AcknowledgedEntry)(nil), // 3: genswitch.v1.AcknowledgedEntry
+	(*ErrorDetail)(nil),       // 4: genswitch.v1.ErrorDetail
 }
 var file_multiplexer_proto_depIdxs = []int32{
 	2, // 0: genswitch.v1.MultiplexedCall.token_check:type_name -> genswitch.v1.TokenCheck
-	3, // 1: genswitch.v1.MultiplexedReply.error:type_name -> genswitch.v1.ErrorDetail
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 1: genswitch.v1.MultiplexedCall.acknowledged:type_name -> genswitch.v1.AcknowledgedEntry
+	4, // 2: genswitch.v1.MultiplexedReply.error:type_name -> genswitch.v1.ErrorDetail
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_multiplexer_proto_init() }
@@ -242,6 +254,7 @@ func file_multiplexer_proto_init() {
 		return
 	}
 	file_error_proto_init()
+	file_record_proto_init()
 	file_token_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

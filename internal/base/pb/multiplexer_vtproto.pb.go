@@ -36,6 +36,13 @@ func (m *MultiplexedCall) CloneVT() *MultiplexedCall {
 		copy(tmpBytes, rhs)
 		r.Request = tmpBytes
 	}
+	if rhs := m.Acknowledged; rhs != nil {
+		tmpContainer := make([]*AcknowledgedEntry, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Acknowledged = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -94,6 +101,23 @@ func (this *MultiplexedCall) EqualVT(that *MultiplexedCall) bool {
 	}
 	if this.ForwardTraffic != that.ForwardTraffic {
 		return false
+	}
+	if len(this.Acknowledged) != len(that.Acknowledged) {
+		return false
+	}
+	for i, vx := range this.Acknowledged {
+		vy := that.Acknowledged[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &AcknowledgedEntry{}
+			}
+			if q == nil {
+				q = &AcknowledgedEntry{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if !this.TokenCheck.EqualVT(that.TokenCheck) {
 		return false
@@ -177,6 +201,18 @@ func (m *MultiplexedCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xf2
+	}
+	if len(m.Acknowledged) > 0 {
+		for iNdEx := len(m.Acknowledged) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Acknowledged[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.ForwardTraffic != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForwardTraffic))
@@ -303,6 +339,12 @@ func (m *MultiplexedCall) SizeVT() (n int) {
 	}
 	if m.ForwardTraffic != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForwardTraffic))
+	}
+	if len(m.Acknowledged) > 0 {
+		for _, e := range m.Acknowledged {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.TokenCheck != nil {
 		l = m.TokenCheck.SizeVT()
@@ -507,6 +549,40 @@ func (m *MultiplexedCall) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Acknowledged", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Acknowledged = append(m.Acknowledged, &AcknowledgedEntry{})
+			if err := m.Acknowledged[len(m.Acknowledged)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 46:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokenCheck", wireType)

@@ -2716,6 +2716,76 @@ func (x *SplitLimits) GetRequestsPerSecond() uint64 {
 	return 0
 }
 
+// A confirmed entry of a partition's log. A history without it has lost acknowledged writes.
+type AcknowledgedEntry struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	// That of the partition's last recovery, or of its configuration if that is later. A later recovery has accepted any loss.
+	RecoveryNumber uint64 `protobuf:"varint,2,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	Term           uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Index          uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AcknowledgedEntry) Reset() {
+	*x = AcknowledgedEntry{}
+	mi := &file_record_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgedEntry) ProtoMessage() {}
+
+func (x *AcknowledgedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgedEntry.ProtoReflect.Descriptor instead.
+func (*AcknowledgedEntry) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *AcknowledgedEntry) GetPartitionId() uint32 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *AcknowledgedEntry) GetRecoveryNumber() uint64 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
+}
+
+func (x *AcknowledgedEntry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *AcknowledgedEntry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
@@ -2953,7 +3023,12 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"text_bytes\x18\x01 \x01(\x04R\ttextBytes\x12%\n" +
 	"\x0edocument_count\x18\x02 \x01(\x04R\rdocumentCount\x12.\n" +
-	"\x13requests_per_second\x18\x03 \x01(\x04R\x11requestsPerSecond*\xdc\x04\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x04R\x11requestsPerSecond\"\x89\x01\n" +
+	"\x11AcknowledgedEntry\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
+	"\x0frecovery_number\x18\x02 \x01(\x04R\x0erecoveryNumber\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index*\xdc\x04\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_KIND_PUT\x10\x01\x12\x19\n" +
@@ -2988,7 +3063,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_record_proto_goTypes = []any{
 	(OperationKind)(0),        // 0: genswitch.v1.OperationKind
 	(*Content)(nil),           // 1: genswitch.v1.Content
@@ -3021,17 +3096,18 @@ var file_record_proto_goTypes = []any{
 	(*Split)(nil),             // 28: genswitch.v1.Split
 	(*Ancestor)(nil),          // 29: genswitch.v1.Ancestor
 	(*SplitLimits)(nil),       // 30: genswitch.v1.SplitLimits
-	(*KeyRange)(nil),          // 31: genswitch.v1.KeyRange
-	(*Restore)(nil),           // 32: genswitch.v1.Restore
-	(*RestoreEnd)(nil),        // 33: genswitch.v1.RestoreEnd
-	(*CutRecord)(nil),         // 34: genswitch.v1.CutRecord
-	(*RestoreRecord)(nil),     // 35: genswitch.v1.RestoreRecord
+	(*AcknowledgedEntry)(nil), // 31: genswitch.v1.AcknowledgedEntry
+	(*KeyRange)(nil),          // 32: genswitch.v1.KeyRange
+	(*Restore)(nil),           // 33: genswitch.v1.Restore
+	(*RestoreEnd)(nil),        // 34: genswitch.v1.RestoreEnd
+	(*CutRecord)(nil),         // 35: genswitch.v1.CutRecord
+	(*RestoreRecord)(nil),     // 36: genswitch.v1.RestoreRecord
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.Operation.kind:type_name -> genswitch.v1.OperationKind
 	1,  // 1: genswitch.v1.Operation.content:type_name -> genswitch.v1.Content
 	2,  // 2: genswitch.v1.Operation.acl:type_name -> genswitch.v1.ACL
-	31, // 3: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
+	32, // 3: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
 	9,  // 4: genswitch.v1.Operation.state:type_name -> genswitch.v1.RegisterState
 	5,  // 5: genswitch.v1.Operation.refused_edits:type_name -> genswitch.v1.RefusedEdit
 	4,  // 6: genswitch.v1.Operation.statistics_table:type_name -> genswitch.v1.StatisticsTable
@@ -3056,19 +3132,19 @@ var file_record_proto_depIdxs = []int32{
 	20, // 25: genswitch.v1.Route.pins:type_name -> genswitch.v1.Pin
 	17, // 26: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
 	19, // 27: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	32, // 28: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
-	33, // 29: genswitch.v1.Configuration.restore_ends:type_name -> genswitch.v1.RestoreEnd
+	33, // 28: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
+	34, // 29: genswitch.v1.Configuration.restore_ends:type_name -> genswitch.v1.RestoreEnd
 	25, // 30: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
 	23, // 31: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
 	24, // 32: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
 	26, // 33: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
 	3,  // 34: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
 	22, // 35: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	31, // 36: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	32, // 36: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
 	28, // 37: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	34, // 38: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
-	35, // 39: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
-	31, // 40: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	35, // 38: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
+	36, // 39: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
+	32, // 40: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
 	41, // [41:41] is the sub-list for method output_type
 	41, // [41:41] is the sub-list for method input_type
 	41, // [41:41] is the sub-list for extension type_name
@@ -3090,7 +3166,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

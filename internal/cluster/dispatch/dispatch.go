@@ -39,6 +39,8 @@ type Dispatcher struct {
 	peers sync.Map
 	// leaders maps a keyspace.PartitionID to the clustermap.NodeID that probably leads it.
 	leaders sync.Map
+	// acknowledged maps a keyspace.PartitionID to its last *pb.AcknowledgedEntry.
+	acknowledged sync.Map
 	// lookups maps a keyspace.PartitionID to its *leaderLookup.
 	lookups sync.Map
 	// budget bounds early hedges, and the retries of reads after Overloaded.

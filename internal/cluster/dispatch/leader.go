@@ -29,6 +29,7 @@ func CallLeader[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Parti
 ) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
+	ctx = d.requireAcknowledged(ctx, 1, func(int) keyspace.PartitionID { return id })
 	return runLeaderCall(ctx, d, id, traffic, func(ctx context.Context, connection grpc.ClientConnInterface) (Reply, error) {
 		return call(ctx, pb.NewDataClient(connection))
 	})

@@ -40,7 +40,7 @@ type callTable struct {
 
 // addCall sets the context of call.
 func (t *callTable) addCall(link *Link, call *runningCall) {
-	call.Context, call.cancel = context.WithCancel(WithTokenCheck(context.Background(), call.TokenCheck))
+	call.Context, call.cancel = context.WithCancel(withChecks(context.Background(), &call.MultiplexedCall))
 	if call.TimeoutNanoseconds > 0 {
 		call.deadline = time.Now().Add(time.Duration(call.TimeoutNanoseconds))
 	}

@@ -117,7 +117,7 @@ func (c *multiplexedConnection) sendCall(ctx context.Context, call *pb.Multiplex
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		call.TimeoutNanoseconds = int64(max(time.Until(deadline), 1))
 	}
-	call.TokenCheck = GetTokenCheck(ctx)
+	call.TokenCheck, call.Acknowledged = GetTokenCheck(ctx), listAcknowledged(ctx)
 	link := c.getLink()
 	isRegistered := link.registerCall(call, awaited)
 	if isRegistered && link.QueueMessage(call) {

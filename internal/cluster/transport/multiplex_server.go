@@ -63,7 +63,7 @@ func (e *exchange) startCalls(messages [][]byte) error {
 		case call.Method == "":
 			e.calls.cancelCall(callKey{e.link, call.Id})
 		case call.ForwardNodeId == 0 && e.methods[call.Method].isInline:
-			call.Context, hasReplies = WithTokenCheck(e.link.ctx, call.TokenCheck), true
+			call.Context, hasReplies = withChecks(e.link.ctx, &call.MultiplexedCall), true
 			if !e.link.QueueMessage(e.buildReply(call)) {
 				return errLinkClosed
 			}

@@ -86,7 +86,7 @@ func NewPoolWithDialer(credentials *Credentials, dial DialFunc) *Pool {
 			// gRPC adds no TLS of its own, since it dials with connectTLS.
 			grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
-			grpc.WithUnaryInterceptor(sendTokenCheck),
+			grpc.WithUnaryInterceptor(sendChecks),
 			grpc.WithInitialWindowSize(streamWindowBytes),
 			grpc.WithInitialConnWindowSize(connectionWindowBytes),
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),

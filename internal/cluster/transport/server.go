@@ -127,7 +127,7 @@ func NewServer(credentials *Credentials, interceptors ...grpc.UnaryServerInterce
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: idleConnectionTimeout, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
-		grpc.ChainUnaryInterceptor(receiveTokenCheck, calls.interceptor),
+		grpc.ChainUnaryInterceptor(receiveChecks, calls.interceptor),
 		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
 			defer RecoverPanic(info.FullMethod, &err)
 			return handler(server, stream)

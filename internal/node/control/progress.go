@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
@@ -41,7 +42,7 @@ func (s *survey) findReplicas(partition *clustermap.Partition, nodes []clusterma
 }
 
 func isMajority(count int, partition *clustermap.Partition) bool {
-	return 2*count > len(partition.Replicas)
+	return 2*count > len(partition.Replicas) || count > 0 && fault.IsInjected(fault.AcceptMinority)
 }
 
 // getProgress classifies a replica for a generation of configuration. A status from before its revision may predate a pause.

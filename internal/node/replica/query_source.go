@@ -45,7 +45,7 @@ func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, t
 			if token := keyspace.Timestamp(read.MinTimestamp); r.hasApplied(token) {
 				searched[i].requiredIndex = r.recentRecords.findIndex(token)
 				continue
-			} else if read.IsWitnessed {
+			} else if read.IsWitnessed && r.recentRecords.getLastIndex() >= r.findAcknowledged(ctx).GetIndex() {
 				timings[i].Reader = group.DescribeReader()
 			}
 			if timings[i].Reader == nil {
@@ -57,6 +57,12 @@ func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, t
 			i := slices.IndexFunc(replicas, func(r query.Replica) bool { return r.(*searchedReplica).group == passed.Group })
 			timings[i].Barrier, timings[i].VoterNodeId, searched[i].requiredIndex = int64(passed.PassTime.Sub(start)), uint64(passed.LastSender), passed.AppliedIndex
 		})
+		// A read token needs no check, since it is from an answer of the same search.
+		for i := 0; i < len(searched) && err == nil; i++ {
+			if r := &searched[i]; timings[i].Reader != nil || slices.Contains(barriers, r.group) {
+				err = r.checkAcknowledged(ctx, r.group, timings[i].Reader == nil)
+			}
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/parser"
 )
@@ -49,7 +50,7 @@ func (s *Search) FindPageFromTable(memory *Memory, guessedGenerationID uint64) (
 	home := s.parts[0].answer
 	page.GenerationId, page.GenerationName, page.Statistics = home.GenerationId, home.GenerationName, s.query.Statistics
 	user := s.query.User
-	if s.precedesTokens(page) {
+	if s.precedesTokens(page) || fault.IsInjected(fault.IgnoreTokens) {
 		user = ""
 	}
 	switch {

@@ -9,10 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
-	"github.com/genswitch/genswitch/internal/base/keyspace"
-	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/testing/history"
 	"github.com/genswitch/genswitch/internal/testing/workload"
@@ -30,8 +27,13 @@ type defectScript struct {
 	document workload.ScriptedDocument
 }
 
+// injectBugs also disables the routers' own check of their writes, in the control run too. It would take the place of the safeguard under test.
 func (s *defectScript) injectBugs() error {
-	_, err := s.overlays.addOverlay(editPlans(s.cluster.GetProcesses(), func(plan *fault.Plan) { plan.Bugs = slices.Concat(plan.Bugs, s.bugs) }))
+	return s.injectOnly(append(slices.Clip(s.bugs), fault.IgnoreAcknowledged))
+}
+
+func (s *defectScript) injectOnly(bugs []fault.Bug) error {
+	_, err := s.overlays.addOverlay(editPlans(s.cluster.GetProcesses(), func(plan *fault.Plan) { plan.Bugs = slices.Concat(plan.Bugs, bugs) }))
 	return err
 }
 
@@ -124,6 +126,31 @@ func (s *defectScript) commitWithCopy(copyDisk diskCopier) error {
 			return dead.Restart()
 		},
 		s.auditState)
+}
+
+// searchTwoOldDisks restores the disks of the two nodes that have acknowledged a revocation, across reboots. Only the router knows of it then.
+func searchTwoOldDisks(s *defectScript) error {
+	restored, lagging := s.cluster.Nodes[:2], s.cluster.Nodes[2]
+	runOnRestored := func(action func(process) error) func() error {
+		return func() error {
+			return s.runWhileKilled(func() error { return errors.Join(action(restored[0]), action(restored[1])) }, restored...)
+		}
+	}
+	copyDisks := runOnRestored(func(node process) error { return copyDataDirectory(node, node.DataDirectory+copySuffix) })
+	restoreDisks := runOnRestored(func(node process) error { return errors.Join(restoreDirectory(node.DataDirectory), removeMark(node)) })
+	revoke := s.newWriteStep(s.document.NewACL())
+	search := func(ctx context.Context) error {
+		_, err := s.document.SearchUntilAnswered(ctx, nil)
+		return err
+	}
+	return runInOrder(func() error { return s.injectOnly(s.bugs) }, copyDisks, func() error { return s.waitUntilHealthy(s.ctx) }, func() error {
+		return s.runWithOverlay(blockTraffic(s.cluster.Routers[1:], s.cluster.Nodes), func() error {
+			return runInOrder(func() error {
+				return s.runWhileKilled(func() error { return runInOrder(revoke, restoreDisks) }, lagging)
+			},
+				func() error { return s.attemptUnsafeRequest(search) })
+		})
+	})
 }
 
 // revokeBetweenSearches sends all puts first, which makes the grants a part of each replica's last indexing round.
@@ -256,64 +283,12 @@ func (s *defectScript) waitUntilNoReplicaIsLate() error {
 	})
 }
 
-// searchOtherPartitionAfterRemoval searches a document outside the home partition, through routers that have a copy of the earlier memberships.
-func searchOtherPartitionAfterRemoval(s *defectScript) error {
-	source := s.workload.GetSource()
-	org, lastOffset, lastKey := source.GetOrgs()[largestOrgIndex], 0, keyspace.Key{}
-	for offset := range org.DocumentCount {
-		put := &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_PUT, Org: org.Name, Id: source.GetID(org.FirstDocument + offset)}
-		if key := keyspace.GetOperationKey(put); key.DocumentHash > lastKey.DocumentHash {
-			lastOffset, lastKey = offset, key
-		}
-	}
-	s.document = s.workload.SelectDocument(largestOrgIndex, lastOffset)
-	return runInOrder(s.injectBugs, func() error { return s.searchUntilEveryRouterGuesses(org.Name) }, s.newWriteStep(s.document.NewReaderRemoval()), s.newSearchStep(nil))
-}
-
-func (s *defectScript) searchUntilEveryRouterGuesses(org string) error {
-	for _, url := range s.cluster.GetRouterURLs() {
-		router := client.New([]string{url}, s.cluster.Token)
-		defer router.Close()
-		if err := waitUntil(s.ctx, url+" searches in one round", func(ctx context.Context) error {
-			response, err := router.Search(ctx, org, client.SearchRequest{Query: "absentword", User: history.GetAdminName(0), Profile: true})
-			if err == nil && (response.Profile.Statistics.TableID == "" || len(response.Profile.Rounds) != 1) {
-				return fmt.Errorf("the profile is %+v", *response.Profile)
-			}
-			return err
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// searchSkippedReplica cuts the replica that answers witnessed searches off from the other nodes, while the routers still reach all of them.
-// It does so for several organizations, since the routers leave a replica whose leadership has failed.
-func searchSkippedReplica(s *defectScript) error {
-	orgs, err := s.workload.GetSource().GetOrgs(), s.injectBugs()
-	for org := unsplitOrg; int(org) < min(len(orgs), 5) && err == nil; org++ {
-		s.document = s.workload.SelectDocument(org, 0)
-		var readers []process
-		err = waitUntil(s.ctx, "a search passes no barrier", func(ctx context.Context) error {
-			if err := s.document.NewPut().SendUntilAcknowledged(ctx); err != nil {
-				return err
-			}
-			response, err := s.api.Search(ctx, orgs[org].Name, client.SearchRequest{Query: "absentword", User: history.GetAdminName(0), Profile: true})
-			if err != nil {
-				return err
-			}
-			call := response.Profile.Rounds[0].Calls[0]
-			if call.WitnessCallCount == 0 || call.RefusedMS > 0 || call.Partitions[0].BarrierMS > 0 {
-				return fmt.Errorf("the call is %+v", call)
-			}
-			readers = slices.DeleteFunc(slices.Clone(s.cluster.Nodes), func(node process) bool { return node.Address != call.Node })
-			return nil
+// cutOverWithoutMajority tries the gate while two of three voters do not answer it.
+func cutOverWithoutMajority(s *defectScript) error {
+	stall := editPlans(s.cluster.Nodes[1:], func(plan *fault.Plan) { plan.Bugs = append(plan.Bugs, fault.StallVerifications) })
+	return runInOrder(s.injectBugs, s.buildGeneration, s.waitUntilNoReplicaIsLate, func() error {
+		return s.runWithOverlay(stall, func() error {
+			return s.attemptUnsafeRequest(func(ctx context.Context) error { return s.workload.CutOver(ctx, newGeneration) })
 		})
-		if err == nil {
-			err = s.runWithOverlay(blockTraffic(readers, s.cluster.Nodes), func() error {
-				return runInOrder(s.newWriteStep(s.document.NewPut()), s.newSearchStep(nil), s.newSearchStep(nil))
-			})
-		}
-	}
-	return err
+	})
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
-// injectedDefect is a defect, with a script in which it always breaks the expected rules.
+// injectedDefect is a defect, with a script in which it always breaks the expected rules, or lets an unsafe request succeed.
 type injectedDefect struct {
 	bugs          []fault.Bug
 	script        func(*defectScript) error
@@ -24,6 +24,7 @@ var injectedDefects = []injectedDefect{
 	{[]fault.Bug{fault.AcknowledgeBeforeSync}, cutPowerAfterWrite, []history.Rule{history.RuleNoLostWrite}},
 	{[]fault.Bug{fault.VoteFromOldDisk}, func(s *defectScript) error { return s.commitWithCopy(s.copyDisk) }, []history.Rule{history.RuleNoLostWrite}},
 	{[]fault.Bug{fault.SkipFencing}, func(s *defectScript) error { return s.commitWithCopy(s.migrateDisk) }, []history.Rule{history.RuleNoLostWrite}},
+	{[]fault.Bug{fault.IgnoreAcknowledged}, searchTwoOldDisks, []history.Rule{history.RuleNoLeak}},
 	{[]fault.Bug{fault.ScoreIndexedView}, revokeBetweenSearches, []history.Rule{history.RuleNoLeak}},
 	{[]fault.Bug{fault.ApplyRefusedWrites}, writeUntilOutcomeIsKnown, []history.Rule{history.RuleNoRefusedWrite}},
 	{[]fault.Bug{fault.SkipReadBarrier}, searchIsolatedReplica, []history.Rule{history.RuleNoOlderVersion}},
@@ -42,6 +43,10 @@ var injectedDefects = []injectedDefect{
 	{[]fault.Bug{fault.SkipSelfAudit}, searchReplicaThatMissedTheGate, []history.Rule{history.RuleGate}},
 	{[]fault.Bug{fault.IgnoreAwaitedMembers}, searchSkippedReplica, []history.Rule{history.RuleNoOlderVersion}},
 	{[]fault.Bug{fault.IgnoreWitnessBounds}, searchSkippedReplica, []history.Rule{history.RuleNoOlderVersion}},
+	{[]fault.Bug{fault.SkipConfirmation}, searchUnconfirmedPut, []history.Rule{history.RuleNoOlderVersion}},
+	{[]fault.Bug{fault.AcceptMinority}, cutOverWithoutMajority, nil},
+	{[]fault.Bug{fault.IgnoreTokens}, grantAfterRemovalDuringSearch, []history.Rule{history.RuleNoLeak}},
+	{[]fault.Bug{fault.TrustGuessedGeneration}, searchWithOutdatedMap, []history.Rule{history.RuleNoEarlierRoute}},
 	{[]fault.Bug{fault.TrustGuessedUser}, searchOtherPartitionAfterRemoval, []history.Rule{history.RuleNoLeak}},
 }
 
@@ -68,7 +73,7 @@ func (d injectedDefect) getName() string { return string(d.bugs[len(d.bugs)-1]) 
 
 // adaptConfig gives tables of statistics to a defect of their read protocol.
 func (d injectedDefect) adaptConfig(config Config) Config {
-	if slices.Contains(d.bugs, fault.TrustGuessedUser) {
+	if slices.Contains([]fault.Bug{fault.TrustGuessedUser, fault.TrustGuessedGeneration, fault.IgnoreTokens}, d.bugs[0]) {
 		config.TableDocumentCount = 20
 	}
 	return config

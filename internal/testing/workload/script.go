@@ -47,6 +47,11 @@ func (d ScriptedDocument) NewACL(allow ...string) ScriptedWrite {
 	return ScriptedWrite{d.workload, event{org: d.org, change: change}}
 }
 
+// GetReaderGroup returns the principal that NewReaderRemoval takes from the administrator.
+func (d ScriptedDocument) GetReaderGroup() string {
+	return "group:" + d.org.BuildMemberships()[0].Group
+}
+
 // NewReaderRemoval returns the removal of the loaded membership through which the administrator reads.
 func (d ScriptedDocument) NewReaderRemoval() ScriptedWrite {
 	slot := d.org.BuildMemberships()[0]
@@ -57,6 +62,11 @@ func (d ScriptedDocument) NewReaderRemoval() ScriptedWrite {
 // SendOnce returns the outcome of one call, which includes the retries after an unknown outcome.
 func (s ScriptedWrite) SendOnce(ctx context.Context) history.Call {
 	return s.workload.sendEvent(ctx, &s.event, 0).Call
+}
+
+// SendThrough is SendOnce that starts with one router.
+func (s ScriptedWrite) SendThrough(ctx context.Context, routerIndex int) history.Call {
+	return s.workload.sendEventThrough(ctx, &s.event, 0, routerIndex).Call
 }
 
 // SendUntilAcknowledged repeats the write until it succeeds or ctx ends.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -45,7 +44,7 @@ func (s *Search) TrackWritesAfter(confirmed keyspace.Timestamp, options *search.
 
 // recordRejection does nothing if t is nil.
 func (t *writeTracker) recordRejection(ordinal catalog.Ordinal) {
-	if t != nil && t.ordinalBits>>(ordinal%64)&1 != 0 && !fault.IsInjected(fault.IgnoreRecentWrites) &&
+	if t != nil && t.ordinalBits>>(ordinal%64)&1 != 0 &&
 		slices.ContainsFunc(t.writes, func(write catalog.Write) bool { return write.Ordinal == ordinal }) {
 		t.rejected = append(t.rejected, ordinal)
 	}

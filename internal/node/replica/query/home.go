@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/parser"
@@ -43,7 +44,7 @@ func (w *worker) canScoreFromTable(v *view, isGuess bool) (bool, error) {
 	}
 	unguessed := w.request.CloneVT()
 	unguessed.GenerationId, unguessed.Statistics = 0, nil
-	if chosen, _ := v.selectGeneration(unguessed, 0); chosen != v.generation {
+	if chosen, _ := v.selectGeneration(unguessed, 0); chosen != v.generation && !fault.IsInjected(fault.TrustGuessedGeneration) {
 		return false, nil
 	} else if err := w.acquireSlot(v.generation, v.getEnvironment()); err != nil {
 		return false, err
