@@ -1880,13 +1880,15 @@ func (x *CopyHomeRequest) GetSearch() *SearchRequest {
 	return nil
 }
 
-// It is empty if the organization has no table, has synonyms, or has too many memberships.
+// It is empty if the organization has no table, or too many memberships.
 type HomeCopy struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Table       *StatisticsTable       `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Memberships *MembershipList        `protobuf:"bytes,2,opt,name=memberships,proto3" json:"memberships,omitempty"`
 	// That of Expansion.
-	RecencyTime   int64 `protobuf:"varint,3,opt,name=recency_time,json=recencyTime,proto3" json:"recency_time,omitempty"`
+	RecencyTime int64 `protobuf:"varint,3,opt,name=recency_time,json=recencyTime,proto3" json:"recency_time,omitempty"`
+	// In the encoding of package synonym, or empty.
+	Synonyms      []byte `protobuf:"bytes,4,opt,name=synonyms,proto3" json:"synonyms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1940,6 +1942,13 @@ func (x *HomeCopy) GetRecencyTime() int64 {
 		return x.RecencyTime
 	}
 	return 0
+}
+
+func (x *HomeCopy) GetSynonyms() []byte {
+	if x != nil {
+		return x.Synonyms
+	}
+	return nil
 }
 
 // The memberships of an organization, or their changes in log order.
@@ -2604,11 +2613,12 @@ const file_query_proto_rawDesc = "" +
 	"_min_score\"i\n" +
 	"\x0fCopyHomeRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x123\n" +
-	"\x06search\x18\x02 \x01(\v2\x1b.genswitch.v1.SearchRequestR\x06search\"\xa2\x01\n" +
+	"\x06search\x18\x02 \x01(\v2\x1b.genswitch.v1.SearchRequestR\x06search\"\xbe\x01\n" +
 	"\bHomeCopy\x123\n" +
 	"\x05table\x18\x01 \x01(\v2\x1d.genswitch.v1.StatisticsTableR\x05table\x12>\n" +
 	"\vmemberships\x18\x02 \x01(\v2\x1c.genswitch.v1.MembershipListR\vmemberships\x12!\n" +
-	"\frecency_time\x18\x03 \x01(\x03R\vrecencyTime\"g\n" +
+	"\frecency_time\x18\x03 \x01(\x03R\vrecencyTime\x12\x1a\n" +
+	"\bsynonyms\x18\x04 \x01(\fR\bsynonyms\"g\n" +
 	"\x0eMembershipList\x127\n" +
 	"\aentries\x18\x01 \x03(\v2\x1d.genswitch.v1.MembershipEntryR\aentries\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"^\n" +

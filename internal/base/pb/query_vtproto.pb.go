@@ -598,6 +598,11 @@ func (m *HomeCopy) CloneVT() *HomeCopy {
 	r.Table = m.Table.CloneVT()
 	r.Memberships = m.Memberships.CloneVT()
 	r.RecencyTime = m.RecencyTime
+	if rhs := m.Synonyms; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Synonyms = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1728,6 +1733,9 @@ func (this *HomeCopy) EqualVT(that *HomeCopy) bool {
 		return false
 	}
 	if this.RecencyTime != that.RecencyTime {
+		return false
+	}
+	if string(this.Synonyms) != string(that.Synonyms) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3821,6 +3829,13 @@ func (m *HomeCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Synonyms) > 0 {
+		i -= len(m.Synonyms)
+		copy(dAtA[i:], m.Synonyms)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Synonyms)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.RecencyTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecencyTime))
 		i--
@@ -5018,6 +5033,10 @@ func (m *HomeCopy) SizeVT() (n int) {
 	}
 	if m.RecencyTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecencyTime))
+	}
+	l = len(m.Synonyms)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10178,6 +10197,40 @@ func (m *HomeCopy) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Synonyms", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Synonyms = append(m.Synonyms[:0], dAtA[iNdEx:postIndex]...)
+			if m.Synonyms == nil {
+				m.Synonyms = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -169,17 +169,3 @@ func TestThirdRoundRunsOnlyIfAHitWasWrittenAfterTheFirst(t *testing.T) {
 		require.Equal(t, expectedFetchCount, cluster.fetchCount)
 	}
 }
-
-func TestHomeTokensCoverOnlyEarlierMembershipsOfARecentCatalog(t *testing.T) {
-	var tokens HomeTokens
-	for _, historyID := range []uint64{1, 2, 3, 4, 4, 3} {
-		tokens.AddToken(&pb.PartitionStatistics{HistoryId: historyID, Timestamp: 10})
-	}
-	for _, test := range []struct {
-		historyID, membershipTimestamp, timestamp uint64
-		expected                                  bool
-	}{{2, 10, 10, true}, {4, 5, 20, true}, {1, 0, 20, true}, {1, 5, 20, false}, {2, 11, 20, false}, {2, 5, 9, false}} {
-		home := &pb.PartitionStatistics{HistoryId: test.historyID, Timestamp: test.timestamp, Principals: &pb.Principals{MembershipTimestamp: test.membershipTimestamp}}
-		require.Equal(t, test.expected, tokens.coverPrincipals(home), "%+v", test)
-	}
-}

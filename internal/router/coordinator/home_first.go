@@ -38,10 +38,10 @@ func (s *Search) FindPageFromTable(memory *Memory, guessedGenerationID uint64) (
 	if q := s.query; s.needsBatches() || q.Statistics == nil && (q.CorrectsTypos || parser.MayHaveCondition(q)) {
 		return nil, nil
 	}
-	hasTable := s.recallTokens(memory, guessedGenerationID)
-	if s.query.Statistics.GetTableId() == 0 && (s.query.Statistics != nil || !hasTable) {
+	if s.query.Statistics.GetTableId() == 0 && (s.query.Statistics != nil || !memory.hadTable(s.parts[0].ID, guessedGenerationID)) {
 		return nil, nil
 	}
+	s.RecallTokens(memory)
 	defer s.RecordAnswers(memory)
 	page, err := s.scoreFromTable()
 	if page == nil || err != nil {

@@ -40,14 +40,20 @@ func (m *Memory) getPartitionLocked(id keyspace.PartitionID) *partitionMemory {
 	return m.partitions[id]
 }
 
-// recallTokens sets the startToken of each of s.parts, and reports whether the organization had a table in a generation.
-func (s *Search) recallTokens(m *Memory, generationID uint64) (hasTable bool) {
+// RecallTokens may precede FindPage, to which it saves barriers.
+func (s *Search) RecallTokens(m *Memory) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, p := range s.parts {
 		p.startToken = m.getPartitionLocked(p.ID).token
 	}
-	return generationID != 0 && slices.Contains(m.getPartitionLocked(s.parts[0].ID).tableGenerationIDs[:], generationID)
+}
+
+// hadTable reports whether the organization with a home partition had a table in a generation.
+func (m *Memory) hadTable(homeID keyspace.PartitionID, generationID uint64) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return generationID != 0 && slices.Contains(m.getPartitionLocked(homeID).tableGenerationIDs[:], generationID)
 }
 
 // RecordAnswers adds what the finished search s has learned to m.

@@ -35,3 +35,28 @@ func TestCorrectionsOfOutdatedPrincipalsAreDiscarded(t *testing.T) {
 		require.Equal(t, changeCount > 1, plan.Stale)
 	}
 }
+
+// typoCluster records the requests for statistics. Its home partition lists rareWords.
+type typoCluster struct {
+	Cluster
+	rareWords []*pb.Correction
+	requests  []*pb.StatisticsRequest
+}
+
+func (c *typoCluster) CollectStatistics(request *pb.StatisticsRequest) (answers []*pb.PartitionStatistics, _ error) {
+	c.requests = append(c.requests, request)
+	for range request.Partitions {
+		answers = append(answers, &pb.PartitionStatistics{Timestamp: 7, Principals: &pb.Principals{}, Statistics: &pb.Statistics{}, Corrections: c.rareWords})
+	}
+	return answers, nil
+}
+
+func TestOnlyARareWordCostsARoundAndItsCountsFollowThePrincipals(t *testing.T) {
+	for _, rareWords := range [][]*pb.Correction{nil, {{Word: "printr"}}} {
+		cluster := &typoCluster{rareWords: rareWords}
+		_, err := NewSearch(cluster, []*clustermap.Partition{{ID: 0}, {ID: 1}}, &pb.SearchRequest{CorrectsTypos: true}).CollectStatistics(0)
+		require.NoError(t, err)
+		require.Len(t, cluster.requests, 1+len(rareWords))
+		require.Zero(t, cluster.requests[len(rareWords)].Partitions[1].MinTimestamp)
+	}
+}

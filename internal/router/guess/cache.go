@@ -1,4 +1,4 @@
-// Package guess keeps a router's copies of what the home partitions of split organizations decide searches by: the memberships and a
+// Package guess keeps a router's copies of what the home partitions of split organizations decide searches by: the memberships, the synonyms and a
 // table of statistics. With a copy, a search asks all partitions at once. The home partition checks every guess, so a copy may be wrong.
 package guess
 
@@ -12,6 +12,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
 )
 
 const (
@@ -33,14 +34,16 @@ type FetchFunc func(context.Context) (*pb.HomeCopy, *analysis.Scheme, error)
 
 // Cache holds the copies. The zero value is empty, and it is safe for concurrent use.
 type Cache struct {
-	create sync.Once
-	copies *otter.Cache[Key, *Copy]
+	create   sync.Once
+	copies   *otter.Cache[Key, *Copy]
+	thesauri *parser.ThesaurusCache
 	// fetching has the keys of the running fetches.
 	fetching sync.Map
 }
 
 func (c *Cache) getCopies() *otter.Cache[Key, *Copy] {
 	c.create.Do(func() {
+		c.thesauri = parser.NewThesaurusCache(maxCacheBytes / 2)
 		c.copies = otter.Must(&otter.Options[Key, *Copy]{
 			MaximumWeight: maxCacheBytes, Weigher: func(_ Key, copied *Copy) uint32 { return copied.initialBytes },
 			Executor: func(maintain func()) { maintain() },
@@ -69,7 +72,8 @@ func (c *Cache) SampleSearch(key Key, fetch FetchFunc) {
 	go func() {
 		defer c.fetching.Delete(key)
 		if source, scheme, err := fetch(context.Background()); err == nil {
-			c.getCopies().Set(key, newCopy(key, source, scheme))
+			copies := c.getCopies()
+			copies.Set(key, newCopy(key, source, scheme, c.thesauri))
 		}
 	}()
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/synonym"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/search"
@@ -25,7 +26,7 @@ type Copy struct {
 	scheme       *analysis.Scheme
 	// table is nil if the organization's searches cannot be guessed.
 	table        *pb.StatisticsTable
-	recencyTime  int64
+	environment  parser.Environment
 	fetchTime    time.Time
 	initialBytes uint32
 	isOutdated   atomic.Bool
@@ -37,11 +38,16 @@ type Copy struct {
 	timestamp uint64
 }
 
-func newCopy(key Key, source *pb.HomeCopy, scheme *analysis.Scheme) *Copy {
+// newCopy shares thesauri, which may be nil.
+func newCopy(key Key, source *pb.HomeCopy, scheme *analysis.Scheme, thesauri *parser.ThesaurusCache) *Copy {
 	c := &Copy{
-		generationID: key.GenerationID, scheme: scheme.ResolveOrg(key.Org), table: source.Table, recencyTime: source.RecencyTime, fetchTime: time.Now(),
+		generationID: key.GenerationID, scheme: scheme.ResolveOrg(key.Org), table: source.Table, fetchTime: time.Now(),
+		environment:  parser.Environment{RecencyTime: source.RecencyTime, Thesauri: thesauri},
 		initialBytes: uint32(source.SizeVT() + entryOverheadBytes*(1+len(source.Memberships.GetEntries()))),
 		groups:       map[string][]string{}, timestamp: source.Memberships.GetTimestamp(),
+	}
+	if len(source.Synonyms) > 0 {
+		c.environment.Synonyms = &synonym.Value{Encoded: source.Synonyms}
 	}
 	for _, entry := range source.Memberships.GetEntries() {
 		c.groups[entry.Member] = append(c.groups[entry.Member], entry.Group)
@@ -104,7 +110,7 @@ func (g Guesser) GuessSearch(query *pb.SearchRequest) (*pb.SearchRequest, *pb.Pr
 		return nil, nil
 	}
 	if query.After == nil {
-		parsed := parser.ParseRequest(g.scheme, query, parser.Environment{RecencyTime: g.recencyTime})
+		parsed := parser.ParseRequest(g.scheme, query, g.environment)
 		query = query.CloneVT()
 		query.GenerationId, query.Statistics = g.generationID, search.EncodeTableStatistics(parsed.Plan, g.table, query.ListsTerms)
 		query.Statistics.Expansion = parsed.GetExpansion()

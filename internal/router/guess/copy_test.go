@@ -36,7 +36,7 @@ func newTestSource(t *testing.T, texts ...string) (*pb.HomeCopy, *analysis.Schem
 
 func TestCopyFollowsNestedGroupsAndChangesThatArriveOutOfOrder(t *testing.T) {
 	source, scheme := newTestSource(t, "user:ann>group:a", "group:a>group:b", "group:b>group:a", "user:bob>group:c")
-	guesser := newCopy(testKey, source, scheme).NewGuesser(2)
+	guesser := newCopy(testKey, source, scheme, nil).NewGuesser(2)
 	requireNames := func(expected string) {
 		t.Helper()
 		query, principals := guesser.GuessSearch(&pb.SearchRequest{Org: testKey.Org, User: "ann", Query: "vpn"})
@@ -57,14 +57,14 @@ func TestCopyGuessesNothingCostly(t *testing.T) {
 	}
 	source, scheme := newTestSource(t, texts...)
 	for name, query := range map[string]*pb.SearchRequest{"many groups": {User: "many"}, "long query": {Query: strings.Repeat("a ", maxQueryBytes)}} {
-		guessed, _ := newCopy(testKey, source, scheme).NewGuesser(2).GuessSearch(query)
+		guessed, _ := newCopy(testKey, source, scheme, nil).NewGuesser(2).GuessSearch(query)
 		require.Nil(t, guessed, name)
 	}
 }
 
 func TestBusyNodesMakeARankedSearchAskTheHomePartitionFirst(t *testing.T) {
 	source, scheme := newTestSource(t)
-	copied := newCopy(testKey, source, scheme)
+	copied := newCopy(testKey, source, scheme, nil)
 	listUnguessed := func() (names []string) {
 		for name, test := range map[string]struct {
 			termCount, frequency, partitionCount int

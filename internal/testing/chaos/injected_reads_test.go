@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -47,17 +48,17 @@ func (s *defectScript) selectDocumentOutsideHome() string {
 // searchOtherPartitionAfterRemoval searches a document outside the home partition, through routers that have a copy of the earlier memberships.
 func searchOtherPartitionAfterRemoval(s *defectScript) error {
 	org := s.selectDocumentOutsideHome()
-	return runInOrder(s.injectBugs, func() error { return s.waitForFirstRound(org, api.RoundSearch) }, s.newWriteStep(s.document.NewReaderRemoval()), s.newSearchStep(nil))
+	return runInOrder(s.injectBugs, func() error { return s.waitForGuesses(org) }, s.newWriteStep(s.document.NewReaderRemoval()), s.newSearchStep(nil))
 }
 
-// waitForFirstRound returns once every router searches org from its table of statistics, and starts with the round of that name.
-func (s *defectScript) waitForFirstRound(org, name string) error {
+// waitForGuesses returns once every router searches org in one round.
+func (s *defectScript) waitForGuesses(org string) error {
 	for _, url := range s.cluster.GetRouterURLs() {
 		router := client.New([]string{url}, s.cluster.Token)
 		defer router.Close()
-		if err := waitUntil(s.ctx, url+" starts with the round "+name, func(ctx context.Context) error {
+		if err := waitUntil(s.ctx, url+" searches in one round", func(ctx context.Context) error {
 			response, err := router.Search(ctx, org, client.SearchRequest{Query: "absentword", User: history.GetAdminName(0), Profile: true})
-			if err == nil && (response.Profile.Rounds[0].Name != name || name == api.RoundSearch && len(response.Profile.Rounds) != 1) {
+			if err == nil && (response.Profile.Rounds[0].Name != api.RoundSearch || len(response.Profile.Rounds) != 1) {
 				return fmt.Errorf("the profile is %+v", *response.Profile)
 			}
 			return err
@@ -129,15 +130,12 @@ func searchUnconfirmedPut(s *defectScript) error {
 // grantAfterRemovalDuringSearch opens a document to a group that the user has just left, between the two rounds of a search.
 func grantAfterRemovalDuringSearch(s *defectScript) error {
 	org := s.selectDocumentOutsideHome()
-	// No router copies an organization with synonyms, so the home partition answers first.
-	setSynonyms := func() error {
-		_, err := s.api.SetSynonyms(s.ctx, org, client.Synonyms{Version: 1, Sets: [][]string{{"absentword", "otherword"}}})
-		return err
-	}
-	return runInOrder(s.injectBugs, setSynonyms, s.newWriteStep(s.document.NewACL()), func() error { return s.waitForFirstRound(org, api.RoundHome) }, func() error {
+	// No router guesses so long a query, so the home partition answers first.
+	searchHomeFirst := s.newSearchStep(func(search *history.Search) { search.Router, search.Query = 0, search.Query+strings.Repeat(" ", 1<<10) })
+	return runInOrder(s.injectBugs, s.newWriteStep(s.document.NewACL()), func() error { return s.waitForGuesses(org) }, func() error {
 		return s.runWithOverlay(delayTraffic(s.cluster.Nodes, s.cluster.Routers[:1]), func() error {
 			var search errgroup.Group
-			search.Go(s.newSearchStepThrough(0))
+			search.Go(searchHomeFirst)
 			time.Sleep(linkDelay / 4)
 			s.document.NewReaderRemoval().SendThrough(s.ctx, 1)
 			s.document.NewACL(s.document.GetReaderGroup()).SendThrough(s.ctx, 1)
@@ -152,7 +150,7 @@ func searchWithOutdatedMap(s *defectScript) error {
 	org, err := s.selectDocumentOutsideHome(), runInOrder(s.injectBugs, s.buildGeneration)
 	rollBack := func() error { return s.workload.RollBack(s.ctx, newGeneration) }
 	for i, switchRoute := range []func() error{s.cutOver, rollBack, s.cutOver, rollBack} {
-		err = errors.Join(err, s.waitForFirstRound(org, api.RoundSearch), s.runWithOverlay(delayTraffic(s.cluster.Nodes, s.cluster.Routers[i/2:][:1]), func() error {
+		err = errors.Join(err, s.waitForGuesses(org), s.runWithOverlay(delayTraffic(s.cluster.Nodes, s.cluster.Routers[i/2:][:1]), func() error {
 			return runInOrder(switchRoute, s.newSearchStepThrough(i/2))
 		}))
 	}

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,12 +24,8 @@ func listRoundNames(response *client.SearchResponse) (names []string) {
 
 var homeFirstRounds, guessedRounds = []string{api.RoundHome, api.RoundScore}, []string{api.RoundSearch}
 
-// preventGuesses gives o synonyms, which no router copies.
-func (o *organization) preventGuesses() {
-	write := o.newOperation(client.OpSetSynonyms, "")
-	write.Sets = [][]string{{"sso", "single sign on"}}
-	o.writeOperations(write)
-}
+// unguessedPadding makes a query too long for a router to parse, and so to guess.
+var unguessedPadding = strings.Repeat(" ", 1<<10)
 
 // waitForRounds returns once router answers request in the expected rounds.
 func (o *organization) waitForRounds(router *client.Client, request client.SearchRequest, expected []string) (response *client.SearchResponse) {
@@ -47,7 +44,6 @@ func (o *organization) waitForRounds(router *client.Client, request client.Searc
 func TestSearchesFromATableEqualTheReferenceAndEachOther(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"guessed": 4, "home-first": 4}, NodeArguments: tableArguments})
 	guessed, homeFirst := f.newOrganization("guessed"), f.newOrganization("home-first")
-	homeFirst.preventGuesses()
 	for _, o := range []*organization{guessed, homeFirst} {
 		o.writeRange(0, 600, func(index int) client.Operation {
 			put := o.newPut(formatID(index))
@@ -61,7 +57,9 @@ func TestSearchesFromATableEqualTheReferenceAndEachOther(t *testing.T) {
 	f.cutOver()
 	for o, rounds := range map[*organization][]string{guessed: guessedRounds, homeFirst: homeFirstRounds} {
 		for _, request := range sampleQueries {
-			request.Passages, request.TitleHighlights = 1, true
+			if request.Passages, request.TitleHighlights = 1, true; o == homeFirst {
+				request.Query += unguessedPadding
+			}
 			response := o.waitForRounds(f.api, request, rounds)
 			o.requireEqualAfterStatistics(request, response)
 			request.Cursor = response.NextCursor
@@ -127,7 +125,7 @@ func TestWrongGuessChangesNoAnswerAndIsCorrected(t *testing.T) {
 	synonyms := o.newOperation(client.OpSetSynonyms, "")
 	synonyms.Sets = [][]string{{"pin", "needle"}}
 	o.writeOperations(synonyms)
-	require.Len(t, o.searchUntilFresh(router, request).Hits, privateCount)
+	requireAnswers(oldGeneration, privateCount)
 }
 
 // The writes commit while the home partition's reply is delayed, so the other partitions apply the earlier principals to later ACLs.
@@ -136,7 +134,6 @@ func TestHomeFirstSearchNeverMixesEarlierMembershipsWithLaterACLs(t *testing.T) 
 	f := startParallelFixture(t, localcluster.Config{RouterCount: 2, SplitOrgs: map[string]int{"acme": 3}, NodeArguments: tableArguments})
 	delayed, o := f.routerClients[0], f.newOrganization("acme")
 	f.api = f.routerClients[1]
-	o.preventGuesses()
 	o.loadDocuments(600)
 	setACLs := func(groups ...string) {
 		o.writeRange(0, movedCount, func(index int) client.Operation {
@@ -151,7 +148,7 @@ func TestHomeFirstSearchNeverMixesEarlierMembershipsWithLaterACLs(t *testing.T) 
 		put.Body += " needle"
 		return put
 	})
-	request := client.SearchRequest{Query: "needle", User: "mover", Limit: 2 * movedCount}
+	request := client.SearchRequest{Query: "needle" + unguessedPadding, User: "mover", Limit: 2 * movedCount}
 	searchDuring := func(write func()) *client.SearchResponse {
 		for range 30 { // The router gets a token from each replica that it uses.
 			o.waitForRounds(delayed, request, homeFirstRounds)

@@ -74,14 +74,16 @@ func runCoordinator(t *testing.T, defects replicaDefects, query *pb.SearchReques
 	c := startModelCluster(defects, decisions)
 	start := len(c.history) - 1
 	// The router's last search has just ended, or it preceded a recovery that discarded a position.
-	earlierAnswer := &pb.PartitionStatistics{Timestamp: c.getNewest().positions[homeID]}
+	seen, historyID := *c.getNewest(), uint64(0)
 	if decisions.choose(2) == 1 {
-		earlierAnswer = &pb.PartitionStatistics{HistoryId: uint64(convertToBit(!defects.reusesHistoryID)), Timestamp: earlierAnswer.Timestamp + 1}
+		seen.positions[homeID]++
+		historyID = uint64(convertToBit(!defects.reusesHistoryID))
 	}
+	memory := fillMemory(t, defects, seen, historyID)
 	// The router's map is the first one, until a partition answers for another range.
 	for known := c.history[0]; ; known = *c.getNewest() {
 		search := coordinator.NewSearch(c, known.listPartitions(), query)
-		search.HomeTokens.AddToken(earlierAnswer)
+		search.RecallTokens(memory)
 		page, err := search.FindPage(known.generationID)
 		if err == nil {
 			return c.checkPage(page, query, c.history[start:])
@@ -129,9 +131,10 @@ func exploreExecutions(t *testing.T, run func(*testing.T, replicaDefects, *pb.Se
 
 func TestCoordinatorKeepsEveryProperty(t *testing.T) {
 	for name, query := range map[string]*pb.SearchRequest{
-		"first page": {User: "u", Limit: 2},
-		"total":      {User: "u", Limit: 2, CountTotal: true},
-		"cursor":     {User: "u", Limit: 2, GenerationId: 1, Statistics: &pb.Statistics{}},
+		"first page": {User: "u", Limit: 2, QueryVersion: 3},
+		"version 2":  {User: "u", Limit: 2},
+		"total":      {User: "u", Limit: 2, CountTotal: true, QueryVersion: 3},
+		"cursor":     {User: "u", Limit: 2, GenerationId: 1, Statistics: &pb.Statistics{}, QueryVersion: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -150,11 +153,12 @@ func TestReplicaDefectViolatesAProperty(t *testing.T) {
 		{reusesHistoryID: true}:        {noLeak, freshIsComplete},
 		{omitsLastBarrier: true}:       {noLeak, freshIsComplete},
 		{forgetsWriteTimestamps: true}: {noLeak},
+		{forgetsRejections: true}:      {freshIsComplete},
 		{forgetsACLTimestamps: true}:   {freshIsComplete},
 	} {
 		t.Run(fmt.Sprintf("%+v", defects), func(t *testing.T) {
 			t.Parallel()
-			if violation := exploreExecutions(t, runCoordinator, defects, &pb.SearchRequest{User: "u", Limit: 2}); !slices.Contains(expected, violation) {
+			if violation := exploreExecutions(t, runCoordinator, defects, &pb.SearchRequest{User: "u", Limit: 2, QueryVersion: 3}); !slices.Contains(expected, violation) {
 				t.Errorf("violation = %q, expected one of %q", violation, expected)
 			}
 		})

@@ -69,11 +69,14 @@ func (s *Server) CopyHome(ctx context.Context, request *pb.CopyHomeRequest) (*pb
 			return err
 		}
 		table := v.findTable(c.request.Org)
-		if table == nil || v.Catalog.Synonyms != nil && len(v.Catalog.Synonyms.Encoded) > len("[]") {
+		if table == nil {
 			return nil
 		}
 		if entries, isListed := v.Catalog.ListMemberships(maxCopiedMemberships); isListed {
 			copied.Table, copied.RecencyTime, copied.Memberships = table, v.recencyTime, &pb.MembershipList{Entries: entries, Timestamp: uint64(v.Clock)}
+			if v.Catalog.Synonyms != nil {
+				copied.Synonyms = v.Catalog.Synonyms.Encoded
+			}
 		}
 		return c.chargeCandidates(copied.SizeVT())
 	})

@@ -53,7 +53,9 @@ func (w *worker) scorePartition(v *view, principals *pb.Principals, limits rankL
 	answer := &pb.SearchResponse{}
 	err := w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(principals) }, limits, answer)
 	answer.GenerationUuid, answer.HistoryId, answer.Timestamp = v.generation.GetSettings().Uuid, v.HistoryID, uint64(v.Clock)
-	answer.ConfirmedTimestamp = uint64(v.confirmedTimestamp)
+	if answer.ConfirmedTimestamp = uint64(v.Clock); w.tracksWrites {
+		answer.ConfirmedTimestamp = uint64(v.confirmedTimestamp)
+	}
 	return answer, v.reportIndexError(w.request.Org, err)
 }
 
