@@ -9,8 +9,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
-	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
@@ -61,7 +59,7 @@ func serveRead[Response any](ctx context.Context, s *host, partition uint32, han
 		if err := s.waitForReadBarriers(ctx, []*changelog.Group{group}, func(passed changelog.PassedBarrier) { barrierIndex = passed.AppliedIndex }); err != nil {
 			return nil, err
 		}
-		if err := r.checkAcknowledged(ctx, group, true); err != nil {
+		if err := checkAcknowledged(ctx, r, group, true); err != nil {
 			return nil, err
 		}
 		response, err := readWithinRange(r, func(current *state) (*Response, error) { return handle(r, current) })
@@ -81,26 +79,6 @@ func (r *replica) confirmRead(ctx context.Context, group *changelog.Group, requi
 		err = group.CompareState(ctx, requiredIndex)
 	}
 	return cmp.Or(err, checkRecoveryConfiguration(r.state.Load(), group.GetRecoveryNumber()), r.checkToken(ctx), readErr)
-}
-
-// checkAcknowledged refuses the request of ctx if the replica lacks a write that its router has acknowledged. Two old disks can form such a majority.
-func (r *replica) checkAcknowledged(ctx context.Context, group *changelog.Group, hasPassedBarrier bool) error {
-	return changelog.CheckAcknowledgedEntry(group, r.findAcknowledged(ctx), r.getRecoveryNumber(), hasPassedBarrier)
-}
-
-func (r *replica) findAcknowledged(ctx context.Context) *pb.AcknowledgedEntry {
-	if fault.IsInjected(fault.IgnoreAcknowledged) {
-		return nil
-	}
-	return transport.FindAcknowledged(ctx, uint32(r.id))
-}
-
-// getRecoveryNumber returns that of the applied configuration.
-func (r *replica) getRecoveryNumber() uint64 {
-	if current := r.state.Load(); current != nil {
-		return current.configuration.GetRecoveryNumber()
-	}
-	return 0
 }
 
 func (s *host) waitForReadBarriers(ctx context.Context, groups []*changelog.Group, onPassed func(changelog.PassedBarrier)) error {

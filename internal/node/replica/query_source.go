@@ -45,7 +45,7 @@ func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, t
 			if token := keyspace.Timestamp(read.MinTimestamp); r.hasApplied(token) {
 				searched[i].requiredIndex = r.recentRecords.findIndex(token)
 				continue
-			} else if read.IsWitnessed && r.recentRecords.getLastIndex() >= r.findAcknowledged(ctx).GetIndex() {
+			} else if read.IsWitnessed && r.recentRecords.getLastIndex() >= findAcknowledged(ctx, r).GetIndex() {
 				timings[i].Reader = group.DescribeReader()
 			}
 			if timings[i].Reader == nil {
@@ -60,7 +60,7 @@ func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, t
 		// A read token needs no check, since it is from an answer of the same search.
 		for i := 0; i < len(searched) && err == nil; i++ {
 			if r := &searched[i]; timings[i].Reader != nil || slices.Contains(barriers, r.group) {
-				err = r.checkAcknowledged(ctx, r.group, timings[i].Reader == nil)
+				err = checkAcknowledged(ctx, r.replica, r.group, timings[i].Reader == nil)
 			}
 		}
 		if err != nil {
@@ -130,7 +130,7 @@ func (r *searchedReplica) getHistoryID(current *state) uint64 {
 	if r.group == nil {
 		return 0
 	}
-	return changelog.HashHistory(r.group, current.configuration.GetRecoveryNumber())
+	return changelog.HashHistory(r.group, current.getRecoveryNumber())
 }
 
 // ListMembershipChanges implements query.Replica. They only keep a router's guesses current, and so need no confirmation.

@@ -61,12 +61,12 @@ func (d ScriptedDocument) NewReaderRemoval() ScriptedWrite {
 
 // SendOnce returns the outcome of one call, which includes the retries after an unknown outcome.
 func (s ScriptedWrite) SendOnce(ctx context.Context) history.Call {
-	return s.workload.sendEvent(ctx, &s.event, 0).Call
+	return s.SendThrough(ctx, anyRouter)
 }
 
 // SendThrough is SendOnce that starts with one router.
 func (s ScriptedWrite) SendThrough(ctx context.Context, routerIndex int) history.Call {
-	return s.workload.sendEventThrough(ctx, &s.event, 0, routerIndex).Call
+	return s.workload.sendEvent(ctx, &s.event, 0, routerIndex).Call
 }
 
 // SendUntilAcknowledged repeats the write until it succeeds or ctx ends.

@@ -130,7 +130,7 @@ func runFollowerQueries(t *testing.T, bug fault.Bug) *history.Report {
 	notifyFollowers[Empty](&w.followers, "StartTraffic", Traffic{QueryClientCount: 1, SuspensionPeriod: time.Hour})
 	for i := range eventCount {
 		next, _ := []func(*orgLayout) (event, *event){w.events.drawEdit, w.events.drawPermissionChange}[i%2](org)
-		w.sendEvent(ctx, &next, 0)
+		w.sendEvent(ctx, &next, 0, anyRouter)
 	}
 	for offset := range documentCount {
 		document := w.SelectDocument(sharedOrg, offset)

@@ -235,14 +235,14 @@ func (r *trafficRun) runWrite(random *rand.Rand, stream *writeStream, e *event, 
 	if isProbed && drawChance(random, racingProbeShare) {
 		r.startTask(r.probeSlots, func() { r.probeDuringWrite(r.requestCtx, e) })
 	}
-	write := r.sendEvent(r.requestCtx, e, scheduled)
+	write := r.sendEvent(r.requestCtx, e, scheduled, anyRouter)
 	if write.Outcome == history.OutcomeUnknown || write.Outcome == history.OutcomeOK && drawChance(random, duplicateShare) {
 		stream.redeliveries.pushEvent(e, write.End)
 	}
 	if write.Op == client.OpPut && write.ACL != nil && (write.Outcome == history.OutcomeUnknown || write.Outcome == history.OutcomeRefused && write.ACLResult != "") {
 		// Otherwise its readers' answers could stay stale for ever. The history has the error of each attempt.
 		r.tasks.Go(func() {
-			_ = r.retryCall(r.requestCtx, "repeat a put", func() history.Call { return r.sendEvent(r.requestCtx, e, 0).Call })
+			_ = r.retryCall(r.requestCtx, "repeat a put", func() history.Call { return r.sendEvent(r.requestCtx, e, 0, anyRouter).Call })
 		})
 	}
 	if !isProbed {

@@ -63,11 +63,7 @@ func sendOperation(ctx context.Context, router *client.Client, o *client.Operati
 }
 
 // sendEvent sends and records e.
-func (w *Workload) sendEvent(ctx context.Context, e *event, scheduled history.Time) *history.Write {
-	return w.sendEventThrough(ctx, e, scheduled, anyRouter)
-}
-
-func (w *Workload) sendEventThrough(ctx context.Context, e *event, scheduled history.Time, routerIndex int) *history.Write {
+func (w *Workload) sendEvent(ctx context.Context, e *event, scheduled history.Time, routerIndex int) *history.Write {
 	operation, write := w.prepareWrite(e)
 	write.Scheduled, write.Router = scheduled, routerIndex
 	w.runDataCall(ctx, &write.Call, true, func(ctx context.Context, router *client.Client) error {
