@@ -60,9 +60,10 @@ func (d *digestExchange) recordDigests(entries []Entry) {
 	d.updateVerdict()
 }
 
-// describeDigest returns nil for a redacted state, which is compared with no other.
+// describeDigest returns nil for a redacted state, which is compared with no other. It does so too until all voters have stored this
+// copy's incarnation: an earlier copy of the disk may still be a witness or a reader, and its bounds do not cover what this one confirms.
 func (d *digestExchange) describeDigest(recipient memberID, requestedIndex uint64) *pb.RaftDigest {
-	if d.group.redaction.isActive() {
+	if d.group.redaction.isActive() || d.group.freshness.isAwaitingPeers() {
 		return nil
 	}
 	digest := d.checker.DescribeDigest(recipient, requestedIndex)

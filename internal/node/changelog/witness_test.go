@@ -159,3 +159,38 @@ func TestTailEstimatorFindsTheNinetyNinthPercentile(t *testing.T) {
 	}
 	require.InEpsilon(t, 99*time.Millisecond, estimator.getEstimate(), 0.13)
 }
+
+// A copy of B's disk awaits no member. Until C has stored the copy's incarnation, C accepts the original, which still awaits C, as a witness.
+func TestCopyOfWitnessConfirmsNoEntryBeforeAllVotersKnowIt(t *testing.T) {
+	runWithQuiescentCluster(t, 4, 1, func(t *testing.T, c *testCluster) {
+		const clone = 3
+		c.waitUntil("B is a witness of C", func() bool {
+			c.startWitnessedReads(nodeA, nodeB, nodeC)
+			_, verdict := c.readWithWitnesses(1, nodeC, nodeB)
+			return verdict == witness.Valid
+		})
+		original, machine := c.findReplica(nodeB, 1)
+		earlierLength := len(machine.getValues())
+		c.nodes[nodeB].process.Load().isFailureExpected.Store(true)
+		c.setIsolated(nodeC, true)
+		c.network.blockedDials.Store(link{c.nodes[clone].address, c.nodes[nodeC].address}, true)
+		c.network.blockedDials.Store(link{c.nodes[nodeC].address, c.nodes[clone].address}, true)
+		proposalErr := make(chan error, 1)
+		go func() {
+			_, _, err := c.proposeValue(nodeA, 1, 0)
+			proposalErr <- err
+		}()
+		// B applies the entry, and is cut off before the timeout for C.
+		synctest.Wait()
+		c.setIsolated(nodeB, true)
+		require.Len(t, machine.getValues(), earlierLength+1)
+		require.NoError(t, original.applier.syncStateMachine())
+		c.cloneNode(nodeB, clone, t.TempDir())
+		c.startNode(clone)
+
+		time.Sleep(testTiming.ConvertToDuration(testTiming.ElectionTicks - 2))
+		isAcknowledged := len(proposalErr) > 0 && <-proposalErr == nil
+		c.requireWitnessedRead(earlierLength, nodeC, nodeB)
+		require.False(t, isAcknowledged, "a valid read lacks an acknowledged value")
+	})
+}
