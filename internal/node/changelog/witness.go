@@ -129,6 +129,7 @@ func (w *witnessedReads) getTimeout() time.Duration {
 func (w *witnessedReads) setAwaited(member memberID, isAwaited bool) {
 	if members := w.group.digests.checker.GetAwaitedMembers(); isAwaited && !w.isAwaited(member) {
 		w.setAwaitedMembers(append(slices.Clip(members), uint64(member)))
+		w.group.digests.awaitedRequestIndex = 0 // The earlier requests have omitted member, which would time out.
 	} else if !isAwaited && w.isAwaited(member) {
 		w.setAwaitedMembers(raftgroup.SubtractMembers(members, uint64(member)))
 	}

@@ -40,7 +40,10 @@ func (c *testCluster) startWitnessedReads(nodeIndexes ...int) {
 	for _, nodeIndex := range nodeIndexes {
 		c.readWithWitnesses(1, nodeIndex)
 	}
-	c.appendValues(1, 3, 0)
+	for range 3 {
+		c.appendValues(1, 1, 0)
+		synctest.Wait() // The member outside the fastest quorum replies before the next write.
+	}
 	time.Sleep(2 * testTiming.TickInterval)
 	synctest.Wait()
 }
@@ -164,13 +167,8 @@ func TestTailEstimatorFindsTheNinetyNinthPercentile(t *testing.T) {
 func TestCopyOfWitnessConfirmsNoEntryBeforeAllVotersKnowIt(t *testing.T) {
 	runWithQuiescentCluster(t, 4, 1, func(t *testing.T, c *testCluster) {
 		const clone = 3
-		c.waitUntil("B is a witness of C", func() bool {
-			c.startWitnessedReads(nodeA, nodeB, nodeC)
-			_, verdict := c.readWithWitnesses(1, nodeC, nodeB)
-			return verdict == witness.Valid
-		})
+		c.startWitnessedReads(nodeA, nodeB, nodeC)
 		original, machine := c.findReplica(nodeB, 1)
-		earlierLength := len(machine.getValues())
 		c.nodes[nodeB].process.Load().isFailureExpected.Store(true)
 		c.setIsolated(nodeC, true)
 		c.network.blockedDials.Store(link{c.nodes[clone].address, c.nodes[nodeC].address}, true)
@@ -183,14 +181,14 @@ func TestCopyOfWitnessConfirmsNoEntryBeforeAllVotersKnowIt(t *testing.T) {
 		// B applies the entry, and is cut off before the timeout for C.
 		synctest.Wait()
 		c.setIsolated(nodeB, true)
-		require.Len(t, machine.getValues(), earlierLength+1)
+		require.Len(t, machine.getValues(), 4)
 		require.NoError(t, original.applier.syncStateMachine())
 		c.cloneNode(nodeB, clone, t.TempDir())
 		c.startNode(clone)
 
 		time.Sleep(testTiming.ConvertToDuration(testTiming.ElectionTicks - 2))
 		isAcknowledged := len(proposalErr) > 0 && <-proposalErr == nil
-		c.requireWitnessedRead(earlierLength, nodeC, nodeB)
+		c.requireWitnessedRead(3, nodeC, nodeB)
 		require.False(t, isAcknowledged, "a valid read lacks an acknowledged value")
 	})
 }
