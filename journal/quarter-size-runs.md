@@ -24,3 +24,28 @@ Under load the largest organization asked its home partition first, in 1.5 to 1.
 ## The second run
 
 Do witnesses lower the p99 on real machines, against barriers on the same machines? Does a load without `--split-org` reach a good layout? Are the guards back within 10 s after a lost machine, or a zone?
+
+One run at 8113ba92 with default settings, on 24 servers and 6 generators, for 55 core-hours. It had no violation in 258 million checks. The audit timed out on the destroyed routers after 298,000 documents; it now avoids them.
+
+**The default layout works.** The load took 134 s and had settled 17 s later, with 4 partitions for the largest organization. The fullest disk had 5.4 GB left at the peak.
+
+The routers were restarted between the jobs, with and without `--read-barriers`. That is one alternation, and the later jobs had readers.
+
+| At the full load, as p50; p99 in ms | Witnesses, no reader | Barriers, 3 readers | Witnesses, 4 readers |
+| --- | --- | --- | --- |
+| Serving: all queries | 13; 57 | 18; 69 | 13; 60 |
+| Serving: the largest organization | 21; 72 | 28; 89 | 21; 83 |
+| Serving: revocations | 21; 83 | 21; 83 | 25; 89 |
+| Serving: cores of node, router and sending | 3.7 | 4.1 | 3.8 |
+| Build: all queries | 21; 148 | 27; 135 | 22; 129 |
+| Build: the largest organization's p99 in its worst 10 s | 301 | 203 | 176 |
+| Build: revocations | 36; 210 | 32; 160 | 40; 264, with a lost machine |
+| Half of the machines had finished; the last; the cutover | 34; 36; 42 s | 35; 40; 44 s | 38; 42; 50 s |
+
+Witnesses take a quarter off the median, and no clear amount off the p99. A sixth of the calls still took a barrier, and those led the slowest 1%. Serving held every guard, and no job did.
+
+| Fault at the full load | Effect |
+| --- | --- |
+| A machine destroyed 10 s into the build | 34 writes needed a retry. The revocation p99 was 1.07 s for 3 s. |
+| Another of that zone, during the gate | 39 requests needed a retry, and the cutover took 4.2 s in place of 2. |
+| The rest of that zone cut off for 30 s | 1,104 queries were refused in the first 4 s, when the p99 was 1.3 s. It then stayed at 107 to 214 ms, and was under 150 within 4 s of the end. |

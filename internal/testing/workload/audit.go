@@ -30,7 +30,7 @@ const (
 // organizations, with ACLs and memberships, through the feed: all of them if the corpus has at most
 // 50,000 documents, and otherwise a random selection of that size. It reads changed documents (up to
 // 200,000) and a sample of all with GET. It retries until ctx ends.
-// With several generators, each does so for its own organizations.
+// With several generators, each does so for its own organizations. The Go client chooses the routers, since some may be lost.
 func (w *Workload) Audit(ctx context.Context) error {
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(min(max(auditReadsPerRouter*len(w.routers), minAuditParallelism), maxAuditParallelism*min(w.events.shardCount, 3)))
@@ -63,7 +63,7 @@ func (w *Workload) auditDocument(ctx context.Context, document history.DocumentI
 		return err
 	}
 	return w.retryCall(ctx, fmt.Sprintf("audit document %d", document), func() history.Call {
-		return w.readDocument(ctx, w.events.findOrg(document), document, "", w.chooseRouter()).Call
+		return w.readDocument(ctx, w.events.findOrg(document), document, "", anyRouter).Call
 	})
 }
 
@@ -86,7 +86,7 @@ func (w *Workload) auditFeed(ctx context.Context, org *orgLayout) error {
 func (w *Workload) readFeedPages(ctx context.Context, request client.ChangesRequest, onPage func(*client.ChangesResponse)) error {
 	for page := new(client.ChangesResponse); !page.CaughtUp; request.After = page.Next {
 		err := w.retryUntilDone(ctx, "read the feed of "+request.Org, client.IsTransient, func() error {
-			call := history.Call{Router: w.chooseRouter()}
+			call := history.Call{Router: anyRouter}
 			return w.runAttempt(ctx, &call, attemptTimeout, func(ctx context.Context, router *client.Client) (err error) {
 				page, err = router.ReadChanges(ctx, request)
 				return err
