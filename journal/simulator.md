@@ -38,7 +38,8 @@ Wrong guesses: the length of the directory's name, the start time of the process
 
 - **The checker missed three injected defects,** because virtual time stands still within a step: a search that starts at the instant of an acknowledgement counted as concurrent. The recorder's clock now rises with each reading.
 - **The reference and the product disagreed** on a term whose sampled frequency exceeds the number of chunks (464 of 460), in seed 8. The reference was wrong.
-- **No bug of the product,** in 1,013 seeds with 706 virtual minutes, spread over six commits during the work on cluster version 3. The goal of 10,000 minutes would take about 65 hours of CPU time (an extrapolation).
+- **[A damaged manifest hid rows](bugs/damaged_manifest_hides_rows.md)** in seed 104.
+- **No other bug of the product,** in 1,013 seeds with 706 virtual minutes, spread over six commits during the work on cluster version 3. The goal of 10,000 minutes would take about 65 hours of CPU time (an extrapolation).
 
 Scripts detect all 21 injected defects that have one. Random faults are less sure. Of seeds 1 to 20, with `-bugs`, all detected `skip-read-barrier`, and 9 `trust-guessed-user`. The other defects were not measured that way.
 

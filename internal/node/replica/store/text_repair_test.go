@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -114,6 +115,23 @@ func TestMissingFormatMarkerIsCorruption(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(directory, "marker.format-version.*"))
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(paths[0]))
+	err = readWholeStore(directory)
+	require.True(t, store.IsCorruption(err), err)
+}
+
+// The first record of a manifest lists the tables, and the second has the last sequence number. No sync count marker exists before the first Sync.
+func TestManifestWithoutLastSequenceNumberIsCorruption(t *testing.T) {
+	directory := createFlushedStore(t)
+	require.NoError(t, readWholeStore(directory))
+	markers, err := filepath.Glob(filepath.Join(directory, "marker.sync-count.*"))
+	require.NoError(t, errors.Join(err, os.Remove(markers[0])))
+	paths, err := filepath.Glob(filepath.Join(directory, "MANIFEST-*"))
+	require.NoError(t, err)
+	manifest, err := os.ReadFile(paths[len(paths)-1])
+	require.NoError(t, err)
+	const recordHeaderBytes = 7
+	firstRecordBytes := recordHeaderBytes + binary.LittleEndian.Uint16(manifest[4:])
+	require.NoError(t, os.WriteFile(paths[len(paths)-1], manifest[:firstRecordBytes], 0o600))
 	err = readWholeStore(directory)
 	require.True(t, store.IsCorruption(err), err)
 }

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -77,7 +78,10 @@ func Open(config Config) (*DB, error) {
 		d.database, err = pebble.Open(config.Directory, d.buildOptions())
 	}
 	if err == nil {
-		return d, nil
+		if err = d.checkSequenceNumbers(); err == nil {
+			return d, nil
+		}
+		err = errors.Join(err, d.database.Close())
 	}
 	d.filesystem.removals.StopRetries()
 	// Pebble marks neither a missing file nor a truncated table as corruption, and has no type for the latter.
@@ -85,6 +89,20 @@ func Open(config Config) (*DB, error) {
 		err = errors.Join(textfile.ErrCorrupt, err)
 	}
 	return nil, err
+}
+
+// checkSequenceNumbers returns textfile.ErrCorrupt if a table has keys that reads do not see. A manifest's
+// first record lists the tables without the last sequence number, and Pebble ignores a damaged second record.
+func (d *DB) checkSequenceNumbers() error {
+	snapshot := d.database.NewSnapshot()
+	nextNumber := d.database.Metrics().Snapshots.EarliestSeqNum
+	levels, err := d.database.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= nextNumber {
+			err = fmt.Errorf("%w: table %s has sequence number %d, expected less than %d", textfile.ErrCorrupt, table.FileNum, table.LargestSeqNum, nextNumber)
+		}
+	}
+	return errors.Join(err, snapshot.Close())
 }
 
 func (d *DB) pauseAfterWork(duration time.Duration) {
