@@ -159,9 +159,9 @@ func (x *exchange) isClassHalfFree() bool {
 }
 
 // reportRefusal makes the router admit less of the class and organization of x. Permission changes
-// are exempt: the refusal of one batch must not hold back a single revocation. So are long queries, which nodes refuse first.
+// are exempt: the refusal of one batch must not hold back a single revocation.
 func (x *exchange) reportRefusal() {
-	if x.ticket != nil && x.editRefusal == nil && !x.isLongQuery && x.class != classPermission && x.class != classPermissionBulk {
+	if x.ticket != nil && x.editRefusal == nil && x.class != classPermission && x.class != classPermissionBulk {
 		x.ticket.ReportRefusal()
 	}
 }

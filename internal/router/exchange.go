@@ -24,7 +24,6 @@ type exchange struct {
 	steps struct{ authorized, admitted, received time.Duration }
 	// returnsProfile is the field profile of a search.
 	returnsProfile bool
-	isLongQuery    bool
 	// endpoint is nil for an unknown method or path, and claims without a validly signed token.
 	endpoint *endpoint
 	claims   *pb.TokenClaims

@@ -57,7 +57,9 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if err != nil {
 		return response{}, err
 	}
-	x.isLongQuery = balance.IsLongQuery(query.Query)
+	if balance.IsLongQuery(query.Query) {
+		x.ticket.IgnoreOutcome() // Nodes delay and refuse these so that they can serve all others.
+	}
 	reply, profile, err := runTracedSearch(ctx, s, x, query)
 	if err != nil {
 		return response{}, err

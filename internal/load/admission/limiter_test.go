@@ -160,17 +160,17 @@ func TestRefusalsFurtherDownLimitOnlyTheirOrgUntilItIsServed(t *testing.T) {
 func TestSlowRequestsLowerTheLimitUnlessTheyFailed(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		l := NewLimiter(Config{Capacity: Usage{RequestCount: 16}, MinRequestCount: 4})
-		expectLimit := func(duration time.Duration, isFailed bool, expected int64) {
+		expectLimit := func(duration time.Duration, isIgnored bool, expected int64) {
 			t.Helper()
 			for range 100 {
 				ticket := acquireTickets(t, l, "a", 1, 0)[0]
-				if time.Sleep(duration); isFailed {
-					ticket.ReportFailure()
+				if time.Sleep(duration); isIgnored {
+					ticket.IgnoreOutcome()
 				}
 				ticket.Release()
 			}
 			if actual := l.config.Capacity.RequestCount; actual != expected {
-				t.Errorf("after requests of %s (failed: %t) the limit is %d, expected %d", duration, isFailed, actual, expected)
+				t.Errorf("after requests of %s (failed: %t) the limit is %d, expected %d", duration, isIgnored, actual, expected)
 			}
 		}
 		expectLimit(2*slowRequestDuration, true, 16)

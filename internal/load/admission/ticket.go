@@ -16,7 +16,7 @@ type Ticket struct {
 	org                  *orgState
 	byteCount            int64
 	queueTime, startTime time.Time
-	isRefused, isFailed  bool
+	isRefused, isIgnored bool
 	transfer             transfer
 	// excessBytes is the part of byteCount that counts toward Limiter.excessBytes.
 	excessBytes int64
@@ -89,9 +89,9 @@ func (t *Ticket) IsLimiterHalfFree() bool {
 // idle or served again, fewer of its requests run, so that the excess is refused before it costs work.
 func (t *Ticket) ReportRefusal() { t.isRefused = true }
 
-// ReportFailure notes that the request's duration says nothing about load, as after a timeout on a
+// IgnoreOutcome notes that neither the request's duration nor its refusal must lower a limit, as after a timeout on a
 // partition that is down.
-func (t *Ticket) ReportFailure() { t.isFailed = true }
+func (t *Ticket) IgnoreOutcome() { t.isIgnored = true }
 
 // Release ends a running request. It must be called once.
 func (t *Ticket) Release() {
@@ -102,7 +102,7 @@ func (t *Ticket) Release() {
 		return
 	}
 	l.adaptRequestLimit(t)
-	if t.isRefused {
+	if t.isRefused && !t.isIgnored {
 		org.requestLimit = max(orgDecreaseFactor*min(org.requestLimit, float64(org.used.RequestCount)), minOrgRequestLimit)
 	} else {
 		org.requestLimit += orgIncreaseStep

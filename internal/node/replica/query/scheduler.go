@@ -28,8 +28,8 @@ var errNoSlot = apierror.New(apierror.Overloaded, "the node has no capacity for 
 // scheduler shares the cores among organizations by the time that their searches use. After each time slice, a search gives its slot
 // back. A free slot goes to the organization that has used the least, and within it to the search with the earliest dueTime.
 //
-// A long query is due only at the end of maxSlotWait. Few such queries take half of all search time, so an overload refuses
-// those, and the others neither wait nor fail. journal/search-scheduling.md has the measurements.
+// A long query is due only at the end of maxSlotWait, and that wait does not count once it has started. Few such queries take half
+// of all search time, so an overload refuses those, and the others neither wait nor fail. journal/search-scheduling.md has the measurements.
 type scheduler struct {
 	coreCount int
 	isPaging  func() bool
@@ -182,7 +182,9 @@ func (s *scheduler) startSliceLocked(t *ticket) {
 	s.removeWaiterLocked(t)
 	if !t.isStarted {
 		t.isStarted = true
-		t.org.startedCount++
+		if t.org.startedCount++; t.isLongQuery {
+			t.dueTime = time.Now()
+		}
 	}
 	// An organization that a limit has held back may be ahead of the others by one slice at most.
 	t.org.usedTime = max(t.org.usedTime, s.virtualTime-timeSlice)
@@ -199,7 +201,7 @@ func (s *scheduler) endSliceLocked(t *ticket) {
 	t.org.runningCount--
 	elapsed := time.Since(t.sliceStart)
 	t.isRunning, t.usedTime, t.org.usedTime = false, t.usedTime+elapsed, t.org.usedTime+elapsed
-	t.dueTime = t.creationTime.Add(slowdownFactor * t.usedTime)
+	t.dueTime = t.dueTime.Add(slowdownFactor * elapsed)
 	s.meter.RecordRunTime(t.org.name, elapsed, t.sliceStart.Add(elapsed))
 }
 

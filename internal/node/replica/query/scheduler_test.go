@@ -210,7 +210,7 @@ func TestOverloadRefusesOnlyLongQueries(t *testing.T) {
 				if start := time.Now(); index%50 != 0 {
 					_, err := runSearch(t.Context(), s, "hot", time.Millisecond)
 					assert.NoError(t, err)
-					assert.Less(t, time.Since(start), 150*time.Millisecond)
+					assert.Less(t, time.Since(start), 25*time.Millisecond)
 				} else if _, err := runQuery(t.Context(), s, "hot", 50*time.Millisecond, true); err != nil {
 					refusedCount.Add(1)
 				}
