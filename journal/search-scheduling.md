@@ -32,3 +32,7 @@ Three alternating runs on a quiet machine of 32 cores, with `GOMAXPROCS` of 1.5 
 | The node's cores at 85% | 2.39 to 2.47 | **2.50 to 2.56** |
 
 So on a machine whose kernel leaves no core idle, the spare processors cost about 4% of a busy node's CPU time. These runs did not reach saturation.
+
+One node and its router on three cores of a busy machine did, with 250,000 documents in two organizations. At 1,800 and 2,250 queries a second, 5.5 and 15.6% of the requests were refused before, and 1.4 and 13.0% after, in one run each.
+Most of those refusals were the router's. Waiting paragraphs counted as slow requests and lowered its limit, and a paragraph that had waited ran before all short searches. Both are fixed.
+On the fake clock the slowest short search then takes under 25 ms. Three pairs of runs on real processes varied too much to show a gain: 0 to 10% were refused at about the capacity.

@@ -170,7 +170,7 @@ func TestSlowRequestsLowerTheLimitUnlessTheyFailed(t *testing.T) {
 				ticket.Release()
 			}
 			if actual := l.config.Capacity.RequestCount; actual != expected {
-				t.Errorf("after requests of %s (failed: %t) the limit is %d, expected %d", duration, isIgnored, actual, expected)
+				t.Errorf("after requests of %s (ignored: %t) the limit is %d, expected %d", duration, isIgnored, actual, expected)
 			}
 		}
 		expectLimit(2*slowRequestDuration, true, 16)
