@@ -50,9 +50,9 @@ loop:
 	LEAQ       -passage__size(AX), BX
 	ANDQ       $~passage__size, AX
 	ORQ        $passage__size, BX
-	VMOVDQU    (R9)(AX*1), X0
-	VPUNPCKLDQ (R9)(BX*1), X0, X2
-	VPUNPCKHDQ (R9)(BX*1), X0, X3
+	VMOVDQU    passage_density(R9)(AX*1), X0
+	VPUNPCKHDQ passage_density(R9)(BX*1), X0, X2
+	VPUNPCKLDQ passage_density(R9)(BX*1), X0, X3
 
 	VPBROADCASTD (SI), X0
 	VPCMPGTD     X0, X2, X0 // The passage contains the position.

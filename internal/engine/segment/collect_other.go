@@ -15,3 +15,7 @@ func setBucketBits(buckets []byte, positions []uint32, width uint) {
 func (s bitStream) putValues(buffer []byte, values []uint32, width uint) {
 	s.putValuesPortable(buffer, values, width)
 }
+
+func convertFields(fields []fieldPosting, documents []uint32, impacts []Impacts, isBM25 bool) impactSummary {
+	return convertFieldsPortable(fields, documents, impacts, isBM25)
+}

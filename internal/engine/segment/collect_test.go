@@ -19,7 +19,7 @@ func TestCollectFieldsEqualsPortable(t *testing.T) {
 		return text
 	}
 	for range 300 {
-		size := 1 + random.IntN(12)
+		size := 1 + random.IntN(4<<random.IntN(6))
 		scheme := analysis.Scheme{
 			Analyzer: analysis.AnalyzerConfig{Tokenizer: "simple", Filters: []string{"stop_english"}[:random.IntN(2)]},
 			Chunker:  analysis.ChunkerConfig{Type: analysis.ChunkerWindow, Size: size, Overlap: random.IntN(size)},
@@ -29,7 +29,7 @@ func TestCollectFieldsEqualsPortable(t *testing.T) {
 			scheme.Chunker = analysis.ChunkerConfig{Type: analysis.ChunkerParagraph}
 		}
 		b := NewBuilder(&scheme)
-		for range 1 + random.IntN(20) {
+		for range 1 + random.IntN(40) {
 			b.Add(Document{Title: generateWords(3), Body: generateWords(100)})
 		}
 		w := &b.writer.postings
@@ -44,6 +44,7 @@ func TestCollectFieldsEqualsPortable(t *testing.T) {
 				if count := w.collectFields(positions[start:end]); count != expectedCount || !slices.Equal(w.fields, expected) {
 					t.Fatalf("%+v: passageCount=%d, fields=%x, expected %d and %x", scheme, count, w.fields, expectedCount, expected)
 				}
+				requirePortableImpacts(t, w.fields, random.IntN(2) == 0)
 				start = end
 			}
 		})
@@ -51,6 +52,15 @@ func TestCollectFieldsEqualsPortable(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+func requirePortableImpacts(t *testing.T, fields []fieldPosting, isBM25 bool) {
+	length := len(fields) + kernelPadding
+	expectedDocuments, expectedImpacts, documents, impacts := make([]uint32, length), make([]Impacts, length), make([]uint32, length), make([]Impacts, length)
+	expected := convertFieldsPortable(fields, expectedDocuments, expectedImpacts, isBM25)
+	require.Equal(t, expected, convertFields(fields, documents, impacts, isBM25), "fields=%x", fields)
+	require.Equal(t, expectedDocuments[:expected.documentCount], documents[:expected.documentCount], "fields=%x", fields)
+	require.Equal(t, expectedImpacts[:expected.documentCount], impacts[:expected.documentCount], "fields=%x", fields)
 }
 
 func TestPositionKernelsEqualPortable(t *testing.T) {

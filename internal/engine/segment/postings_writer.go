@@ -7,12 +7,11 @@ import (
 )
 
 // passage is a title or a chunk. Passages are numbered in the order of their positions, from 2.
+// The kernels depend on the order of the fields.
 type passage struct {
-	end     uint32  // exclusive position
-	field   uint32  // the document times 2, plus 1 for a chunk
-	density float32 // of one occurrence
-	// counter exceeds postingsWriter.counterBase by the frequency of the current term, if that is not 0.
-	counter uint32
+	field                    uint32  // the document times 2, plus 1 for a chunk
+	density, previousDensity float32 // of one occurrence, here and in the previous passage
+	end                      uint32  // exclusive position
 }
 
 // passageRank finds the last passage that starts at or before each of 32 positions.
@@ -46,6 +45,8 @@ type postingsWriter struct {
 	saturations FieldSaturations
 	passages    []passage
 	ranks       []passageRank
+	// The counter of a passage exceeds counterBase by the frequency of the current term, if that is not 0.
+	counters    []uint32
 	counterBase uint32
 	// hasDeepOverlap means that some position is in more than two passages.
 	hasDeepOverlap bool
@@ -65,13 +66,13 @@ type postingsWriter struct {
 // prepareDocuments must precede the first term. table must be complete.
 func (w *postingsWriter) prepareDocuments(table *documentTable, totals Counts) {
 	w.table, w.saturations, w.counterBase = table, NewFieldSaturations(table.saturation, totals), 0
-	w.passages, w.ranks = append(w.passages[:0], passage{}, passage{}), resize(w.ranks, int(table.positionCount/32)+1)
+	w.passages, w.ranks = append(w.passages[:0], passage{}, passage{}), resize(w.ranks, int(table.positionCount/32)+2)
 	clear(w.ranks)
 	w.hasDeepOverlap = false
 	addPassage := func(start, end, field uint32, density float32) {
 		w.hasDeepOverlap = w.hasDeepOverlap || start < w.passages[len(w.passages)-2].end
 		w.ranks[start/32].starts |= 1 << (start % 32)
-		w.passages = append(w.passages, passage{end: end, field: field, density: density})
+		w.passages = append(w.passages, passage{field, density, w.passages[len(w.passages)-1].density, end})
 	}
 	var layout Layout
 	for document := range uint32(table.count) {
@@ -84,6 +85,9 @@ func (w *postingsWriter) prepareDocuments(table *documentTable, totals Counts) {
 		}
 	}
 	setRankCounts(w.ranks, 1)
+	w.passages = append(w.passages, passage{}) // The kernels read past the last rank and the last passage.
+	w.counters = resize(w.counters[:0], len(w.passages))
+	clear(w.counters)
 }
 
 // findPassages returns the numbers of the passages of each of positions. It has no branch that depends on
@@ -117,11 +121,11 @@ func (w *postingsWriter) findPassages(positions []uint32) []uint32 {
 // number of passages that had none before.
 func (w *postingsWriter) countOccurrences(numbers []uint32) (occurrences []fieldPosting, newCount uint32) {
 	w.occurrences = resize(w.occurrences, len(numbers))
-	occurrences, passages, base := w.occurrences[:len(numbers)], w.passages, w.counterBase
+	occurrences, passages, counters, base := w.occurrences[:len(numbers)], w.passages, w.counters[:len(w.passages)], w.counterBase
 	for i, number := range numbers {
-		current := &passages[number]
-		frequency := (current.counter - base) &^ uint32(maskBelow(current.counter, base))
-		current.counter, newCount = base+frequency+1, newCount+(frequency-1)>>31
+		current, counter := &passages[number], &counters[number]
+		frequency := (*counter - base) &^ uint32(maskBelow(*counter, base))
+		*counter, newCount = base+frequency+1, newCount+(frequency-1)>>31
 		occurrences[i] = fieldPosting(current.field)<<32 | fieldPosting(math.Float32bits(float32(int32(frequency+1))*current.density))
 	}
 	return occurrences, newCount
@@ -144,30 +148,40 @@ func (w *postingsWriter) collectFieldsPortable(positions []uint32) (passageCount
 	return passageCount
 }
 
+// impactSummary describes the postings of a term. minChunk is MaxImpact if no body has it.
+type impactSummary struct{ documentCount, titleCount, maxTitle, minChunk, maxChunk uint32 }
+
 // collectImpacts sets w.documents, w.impacts, and the counts and impacts of w.term.
 func (w *postingsWriter) collectImpacts(positions []uint32) {
 	passageCount := w.collectFields(positions)
-	fields, documents, impacts := w.fields, resize(w.documents, len(w.fields)), resize(w.impacts, len(w.fields))
+	documents, impacts := resize(w.documents[:0], len(w.fields)+kernelPadding), resize(w.impacts[:0], len(w.fields)+kernelPadding)
+	s := convertFields(w.fields, documents, impacts, w.saturations.Chunk.IsBM25)
+	w.documents, w.impacts = documents[:s.documentCount], impacts[:s.documentCount]
+	t := &w.term
+	t.Counts = TermCounts{uint64(s.titleCount), uint64(passageCount - s.titleCount)}
+	t.MaxImpacts, t.RestImpact, t.minImpact = Impacts{byte(s.maxTitle), byte(s.maxChunk)}, byte(s.maxChunk), byte(min(s.minChunk, s.maxChunk))
+}
+
+// convertFieldsPortable writes each document of fields, and its impacts.
+func convertFieldsPortable(fields []fieldPosting, documents []uint32, impacts []Impacts, isBM25 bool) impactSummary {
+	saturation := Saturation{IsBM25: isBM25}
 	var count, titleCount, maxTitle int
 	minChunk, maxChunk := uint32(MaxImpact), uint32(0)
 	for len(fields) > 0 {
 		var title byte
 		if field := fields[0].getField(); field%2 == 0 {
-			title = w.saturations.Title.computeImpact(fields[0].getDensity())
+			title = saturation.computeImpact(fields[0].getDensity())
 			titleCount, maxTitle, fields = titleCount+1, max(maxTitle, int(title)), fields[1:]
 			if len(fields) == 0 || fields[0].getField() != field+1 {
 				documents[count], impacts[count], count = field/2, Impacts{Title: title}, count+1
 				continue
 			}
 		}
-		bodyCount, lowest, highest := convertBodyFields(fields, documents[count:], impacts[count:], w.saturations.Chunk.IsBM25)
+		bodyCount, lowest, highest := convertBodyFields(fields, documents[count:], impacts[count:], isBM25)
 		impacts[count].Title, fields, count = title, fields[bodyCount:], count+bodyCount
 		minChunk, maxChunk = min(minChunk, lowest), max(maxChunk, highest)
 	}
-	w.documents, w.impacts = documents[:count], impacts[:count]
-	t := &w.term
-	t.Counts = TermCounts{uint64(titleCount), uint64(passageCount) - uint64(titleCount)}
-	t.MaxImpacts, t.RestImpact, t.minImpact = Impacts{byte(maxTitle), byte(maxChunk)}, byte(maxChunk), byte(min(minChunk, maxChunk))
+	return impactSummary{uint32(count), uint32(titleCount), uint32(maxTitle), minChunk, maxChunk}
 }
 
 // convertBodyFields converts the fields before the first title, and returns their number and the range of their impacts.
