@@ -107,13 +107,17 @@ func TestRowsOfShortTextsNeedNoFlagWithoutASignOfConcatenation(t *testing.T) {
 	}
 }
 
-func TestRowOfUsualColumnNamesIsADocumentWithSingleHeader(t *testing.T) {
-	for _, line := range []string{
-		"case,Subject,Notes", "FAQ,Questions,None", "a,Title,Body", "17,Email,id", "boise,Boise office,ID", "version,Version,Build number", "title,Title,", "2,ID,id", "notes,,",
+func TestRowOfUsualColumnNamesIsADocumentOrNeedsSingleHeader(t *testing.T) {
+	for line, needsFlag := range map[string]bool{
+		"case,Subject,Notes": true, "FAQ,Questions,None": true, "a,Title,Body": true, "boise,Boise office,ID": true, "version,Version,Build number": true,
+		"17,Email,id": false, "title,Title,": false, "2,ID,id": false, "notes,,": false,
 	} {
-		mock, options := startMockBulk(t), newImportOptions(t, FormatCSV)
-		options.Allow, options.HasSingleHeader = []string{"everyone"}, true
-		_, err := importReader(t.Context(), mock.api, strings.NewReader("id,title,body\n1,VPN,Reset the token.\n"+line+"\n2,Refund,Done\n"), options)
+		mock, options, input := startMockBulk(t), newImportOptions(t, FormatCSV), "id,title,body\n1,VPN,Reset the token.\n"+line+"\n2,Refund,Done\n"
+		if options.Allow = []string{"everyone"}; needsFlag {
+			requireNothingImported(t, options, input, "--single-header")
+		}
+		options.HasSingleHeader = needsFlag
+		_, err := importReader(t.Context(), mock.api, strings.NewReader(input), options)
 		require.NoError(t, err, line)
 		require.Len(t, mock.lines, 3, line)
 	}

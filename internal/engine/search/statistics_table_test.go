@@ -48,6 +48,7 @@ func TestTableEqualsTheCountedStatistics(t *testing.T) {
 		counted, estimated := countWithNoise(t, index, query, testNoiseKey), LookUpStatistics(query, buildTable(t, index, 0.25))
 		require.Equal(t, 4*counted.DocumentCount, estimated.DocumentCount)
 		require.Equal(t, []uint64{counted.TitleTokenCount, counted.ChunkTokenCount}, []uint64{estimated.TitleTokenCount / 4, estimated.ChunkTokenCount / 4})
+		require.Equal(t, estimated.ChunkFrequencies, estimated.TitleFrequencies)
 		for i, term := range ListScoredTerms(query) {
 			expected := 4 * counted.ChunkFrequencies[i]
 			if expected <= 4*maxHiddenCount {
@@ -87,6 +88,22 @@ func TestTableKeepsTheMostFrequentTermsWithinItsLimit(t *testing.T) {
 	table := buildTable(t, buildIndex(scheme, documents...), 1)
 	require.LessOrEqual(t, len(table.Terms), maxTableTerms)
 	require.Equal(t, []uint64{40}, LookUpStatistics(parseWords(scheme, "vpn"), table).ChunkFrequencies)
+}
+
+func TestTableDescribesTheShortDocumentsAfterTheLongOnesAreDeleted(t *testing.T) {
+	scheme := mustParseScheme(t, analysis.BenchmarkSchemeJSON)
+	var documents []reference.Document
+	for i := range 220 {
+		documents = append(documents, reference.Document{ID: fmt.Sprint(i), Body: strings.Repeat([]string{"vpn ", "printer "}[i%2], 1+2000*(1-i/110))})
+	}
+	index := buildIndex(scheme, documents...)
+	for ordinal := range Ordinal(110) {
+		index.Remove(ordinal)
+	}
+	estimated := LookUpStatistics(parseWords(scheme, "vpn"), buildTable(t, index, 1))
+	require.EqualValues(t, 112, estimated.ChunkCount)
+	require.InDelta(t, 1.25, float64(estimated.ChunkTokenCount)/float64(estimated.ChunkCount), 0.01, "the step of a mean length of 1")
+	require.Contains(t, []uint64{52, 60}, estimated.ChunkFrequencies[0], "the steps within an offset of 55")
 }
 
 func BenchmarkBuildStatisticsTable(b *testing.B) {

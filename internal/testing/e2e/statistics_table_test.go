@@ -9,10 +9,14 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
 // tableArguments give a table to each organization with 50 documents in its home partition.
 var tableArguments = []string{"--table-documents=50"}
+
+// maxSampleError is a factor, and precedes the rounding.
+const maxSampleError = 1.25
 
 // getTable returns the statistics that generation uses for request's query, or nil if it counts them.
 func (o *organization) getTable(api *client.Client, generation string) *client.ScoringStatistics {
@@ -24,11 +28,11 @@ func (o *organization) getTable(api *client.Client, generation string) *client.S
 	return o.lastStatistics
 }
 
-// waitForTable returns a table of generation that estimates the number of o's documents within the error of the sample, 1.25, times that of the rounding.
+// waitForTable returns a table of generation that estimates the number of o's documents within maxSampleError.
 func (o *organization) waitForTable(generation string) (table *client.ScoringStatistics) {
 	o.t.Helper()
 	waitUntil(o.t, "a current table", func() error {
-		if table = o.getTable(o.api, generation); table == nil || max(float64(table.DocumentCount)/float64(len(o.documents)), float64(len(o.documents))/float64(table.DocumentCount)) > 1.25*1.25 {
+		if table = o.getTable(o.api, generation); table == nil || !reference.IsRoundedEstimate(float64(table.DocumentCount), float64(len(o.documents)), maxSampleError) {
 			return fmt.Errorf("the table is %+v for %d documents", table, len(o.documents))
 		}
 		return nil
@@ -91,8 +95,8 @@ func TestTableFollowsTheCorpusAndCursorsKeepTheirs(t *testing.T) {
 	o.writeRange(300, 900, func(index int) client.Operation { return o.newPut(formatID(index)) })
 	index := o.buildReference(oldGeneration)
 	waitUntil(t, "a table of the edited texts", func() error {
-		if lengthError := index.MeasureTableErrors(o.getTable(f.api, oldGeneration), 1).ChunkLength; lengthError > 1.25*1.25 {
-			return fmt.Errorf("the mean length of chunks is wrong by a factor of %.2f", lengthError)
+		if length := o.getTable(f.api, oldGeneration).AverageChunkLength; !reference.IsRoundedEstimate(length, index.GetMeanChunkLength(), maxSampleError) {
+			return fmt.Errorf("the mean length of chunks is %.2f, expected about %.2f", length, index.GetMeanChunkLength())
 		}
 		return nil
 	})

@@ -74,6 +74,11 @@ func roundToStep(value, stepCount float64) float64 {
 	return (math.Floor(max(value, 1)/step) + 0.5) * step
 }
 
+// IsRoundedEstimate reports whether total is the rounding of some value within a factor of maxError of exact.
+func IsRoundedEstimate(total, exact, maxError float64) bool {
+	return total >= math.Floor(roundToStep(exact/maxError, 2)) && total <= roundToStep(exact*maxError, 2)
+}
+
 // TableErrors are the factors, at least 1, by which a table misses the true values.
 type TableErrors struct {
 	DocumentCount, TitleLength, ChunkLength float64
@@ -101,5 +106,8 @@ func (x *Index) MeasureTableErrors(table *api.ScoringStatistics, minShare float6
 
 // GetDocumentCount returns the true number of documents, whatever a table says.
 func (x *Index) GetDocumentCount() int { return len(x.documents) }
+
+// GetMeanChunkLength returns the true mean.
+func (x *Index) GetMeanChunkLength() float64 { return x.chunks.getMeanLength() }
 
 func (s statistics) getMeanLength() float64 { return s.tokenCount / float64(max(s.passageCount, 1)) }
