@@ -39,3 +39,6 @@ Six nodes in two copysets rebuilt 1.03 GB of real text under `multilingual`, wit
 | CPU-seconds of nodes and workers | 25.6; 26.2 | 23.1; 29.0 |
 
 The four cores together could not have taken under 6.4 s.
+
+On 24 machines at the full load, 5% of the text was delegated in one build, and the last machine took 1.05 to 1.25 times as long as the median one in five builds. On 100 machines without remote workers, that was 1.96; the clusters differ in more than this.
+All partitions then ended together, and `ready` followed 2 to 4 s later. I infer that it waited for their tables of statistics, so large partitions are now due in as little as half of the time.

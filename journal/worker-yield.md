@@ -37,11 +37,16 @@ The row for 100 µs also counted a few seconds without workers, which flatters i
 ## Decision
 
 - An idle-priority worker yields every 150 µs, between documents, blocks and terms. That costs up to a tenth of its cores. The encoding of one frequent term still runs for up to 10 ms, and merges do not yield.
-- A node runs three workers for each free core and one more, at most one on each core. More only take memory, whose first touch costs 2.5 ns a byte, and make a saturated node hold eleven units for 13 s.
 - Each stays pinned to its core unless it gets under a tenth of it.
+- A node has a worker on every core while 45% of its cores are free, and fewer down to a quarter of the cores as that share falls toward 10%. With 2.4 free cores of 8 it runs five, and with 1.8 three.
+- New files enter the index cache on a quarter of the cores, not half, and sleep while requests wait for a core. That work has the priority of requests, and took 60 ms for a file of 25 MB.
 
-**The first version ran two workers for each free core, and left them unpinned nine tenths of the time.** On 24 machines at the full load, six such workers got 1.3 cores, and 1.15 cores stayed idle for all 40 s of the build.
-Serving leaves short gaps on every core, and Linux does not move a worker into them. Eight workers that were pinned half of the time had left 0.2.
+**The first two versions left a core idle by mistake.** They ran two, and then three, workers for each free core, and counted idle and nice time as free. But `sched_setattr` ignores the nice value under `SCHED_IDLE`, so the workers' own time counted as busy.
+On 24 machines at the full load, 1.15 and then 0.9 cores stayed idle, whatever a node's load, beside four or five workers. I first blamed the scheduler's placement, and pinned them more. Workers now set their nice value too.
+
+The second run broke the guard even so, with a query p99 of 158 to 200 ms in its worst window, and 176 to 301 for the largest organization. On nodes with over 3.5 s of searches a second, a search ran for 2.6 ms and waited 1.4 for a slot, against 1.8 and 0.4 without a build.
+So the rule above keeps that run's number of workers on a typical node, and lowers it on a busy one. Its constants are estimates from those samples.
+
 Pinning has its price: in a second probe, eight pinned and yielding workers got 3.8 cores, at a p50 of 4 to 9 ms and a p90 of 15 to 21. Without workers those were 3 to 9 and 4 to 22, with three of six machines at 4.
 
 On the development machine, neither a time slice of 0.1 ms through `sched_setattr`, nor a sleep of 40 µs after each 500, shortened round trips.

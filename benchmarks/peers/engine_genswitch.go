@@ -69,7 +69,7 @@ func (r *engineRun) measureGenswitch(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	file, entries, err := segment.LoadFile(blockcache.New(), path)
+	file, entries, err := segment.LoadFile(blockcache.New(), path, nil)
 	if err != nil {
 		return "", err
 	}

@@ -150,10 +150,11 @@ func OpenFile(cache *blockcache.Cache, path string) (*File, []Entry, error) {
 }
 
 // LoadFile is OpenFile that verifies the whole file, and keeps it in the cache if that has room.
-func LoadFile(cache *blockcache.Cache, path string) (*File, []Entry, error) {
+// It calls beforeStep, unless that is nil, before each 2 MiB that it keeps.
+func LoadFile(cache *blockcache.Cache, path string, beforeStep func(byteCount int) error) (*File, []Entry, error) {
 	// This precedes the parsing, whose small pages would rule out huge ones.
 	return openFile(cache, path, func(blocks *blockcache.File) error {
-		if isLoaded, err := blocks.Preload(nil); isLoaded || err != nil {
+		if isLoaded, err := blocks.Preload(beforeStep); isLoaded || err != nil {
 			return err
 		}
 		return blocks.VerifyPart(blocks.GetContent())

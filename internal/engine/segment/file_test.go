@@ -138,7 +138,7 @@ func TestEveryReaderAttributesDamageToItsSegment(t *testing.T) {
 	for _, limitBytes := range []int64{0, 1 << 30} {
 		cache := blockcache.New()
 		cache.SetLimit(limitBytes)
-		_, _, err := LoadFile(cache, writeTemporaryFile(t, flipped))
+		_, _, err := LoadFile(cache, writeTemporaryFile(t, flipped), nil)
 		requireCorruption(t, err, nil, "block checksum")
 		require.Zero(t, cache.GetResidentBytes())
 	}

@@ -108,7 +108,7 @@ func newController(filesystem vfs.FS, directory string, coreCount int, readSyste
 		disk:   diskBudget{bytesPerSecond: initialBytesPerSecond, syncs: map[*runningSync]struct{}{}},
 		copies: newCopyBudget(), window: newWindowBudget(coreCount),
 	}
-	c.backgroundSlots = make(chan struct{}, max(1, coreCount/2))
+	c.backgroundSlots = make(chan struct{}, (coreCount+3)/4)
 	c.state.Store(&State{FreeCoreCount: float64(coreCount)})
 	c.updateState()
 	return c

@@ -214,7 +214,7 @@ func TestIdleWorkerLimitFollowsTheFreeCores(t *testing.T) {
 	for _, phase := range []struct {
 		freeCoreCount float64
 		expected      int
-	}{{0.3, 2}, {1.2, 5}, {2.4, 8}} {
+	}{{0.3, 2}, {1.8, 3}, {2.4, 5}, {4, 8}} {
 		for range 100 {
 			system.freeSeconds, system.coreSeconds = system.freeSeconds+phase.freeCoreCount/10, system.coreSeconds+0.8
 			c.updateState()

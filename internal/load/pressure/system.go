@@ -16,8 +16,9 @@ const (
 	pagingHoldDuration = 30 * time.Second
 
 	// An interval without throttling raises the worker limit by workerGrowthStep.
-	workerGrowthStep   = 1.0 / 30
-	workersPerFreeCore = 3
+	workerGrowthStep = 1.0 / 30
+	// As the free share of the cores rises from reservedFreeShare to ampleFreeShare, idle-priority workers go from none to one on each core.
+	reservedFreeShare, ampleFreeShare = 0.1, 0.45
 	// The times of the cores take 0.2 ms to read, so they are sampled in one of coreSamplePeriod intervals, with the weight freeCoreGain.
 	coreSamplePeriod, freeCoreGain = 5, 0.25
 )
@@ -53,11 +54,12 @@ func (c *Controller) averageFreeCores(previous float64, system systemCounters) f
 	return previous
 }
 
-// GetIdleWorkerLimit returns the number of idle-priority workers that use up the free cores, which come and go. Further workers would
-// only take more memory, and make each unit of a build take longer.
+// GetIdleWorkerLimit returns the number of idle-priority workers for the free cores. A node with little to spare leaves most of that
+// idle, because workers on every core slow searches down, and its units can be built elsewhere (journal/worker-yield.md).
 func (c *Controller) GetIdleWorkerLimit() int {
-	state := c.state.Load()
-	return min(state.WorkerLimit, int(math.Ceil(workersPerFreeCore*max(state.FreeCoreCount, 0)))+1)
+	state, coreCount := c.state.Load(), float64(c.coreCount)
+	share := (state.FreeCoreCount/coreCount - reservedFreeShare) / (ampleFreeShare - reservedFreeShare)
+	return min(state.WorkerLimit, max(int(math.Round(share*coreCount)), c.coreCount/4, 1))
 }
 
 // adjustWorkerLimit matters only under a CPU quota, against which SCHED_IDLE does nothing: workers that run at once

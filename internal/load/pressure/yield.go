@@ -26,7 +26,7 @@ const (
 	minSleep      = time.Millisecond
 )
 
-// RunInBackground calls task, which computes for milliseconds and cannot yield. Such tasks get half of the cores, because
+// RunInBackground calls task, which computes for milliseconds at a time. Such tasks get a quarter of the cores, because
 // the Go runtime polls the network only every 10 ms while all its processors are busy (journal/stalling-machines.md).
 func (c *Controller) RunInBackground(task func()) {
 	c.backgroundSlots <- struct{}{}
@@ -61,9 +61,13 @@ func (y *Yielder) Yield() {
 	if y == nil {
 		return
 	}
-	if y.callCount++; y.callCount%callsPerClockRead != 0 {
-		return
+	if y.callCount++; y.callCount%callsPerClockRead == 0 {
+		y.YieldAfterLongStep()
 	}
+}
+
+// YieldAfterLongStep is Yield for steps of about a millisecond.
+func (y *Yielder) YieldAfterLongStep() {
 	if y.waitForPollIfDue(); time.Since(y.start.time) < sliceDuration {
 		return
 	}

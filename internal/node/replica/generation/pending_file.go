@@ -41,7 +41,11 @@ func (s *fileSet) createFile(produce func(path string) error) (_ *storedFile, er
 
 // openAndVerify returns no *segment.CorruptionError, which would name a segment of an index.
 func (f *storedFile) openAndVerify(cache *blockcache.Cache) (err error) {
-	f.File, f.entries, err = segment.LoadFile(cache, f.path+temporarySuffix)
+	var yielder pressure.Yielder
+	f.File, f.entries, err = segment.LoadFile(cache, f.path+temporarySuffix, func(int) error {
+		yielder.YieldAfterLongStep()
+		return nil
+	})
 	for _, entry := range f.entries {
 		// The gate asks again, by when the IDs may have left the memory.
 		entry.Segment.HasMatchingKeyHashes()

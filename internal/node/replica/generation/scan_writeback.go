@@ -95,7 +95,7 @@ func (x *Indexer) reopenFile(path string) (*segment.File, []segment.Entry, error
 		return file, entries, err
 	}
 	if isUnsynced(path) {
-		return segment.LoadFile(x.cache, path)
+		return segment.LoadFile(x.cache, path, nil)
 	}
 	return segment.OpenFile(x.cache, path)
 }

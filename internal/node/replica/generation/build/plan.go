@@ -26,8 +26,10 @@ const (
 	minLargestPieceCount = 64
 	// documentOverheadBytes is the cost of a document beyond its text.
 	documentOverheadBytes = 64
-	// passCost is the scheduling cost of a pass of any size, so that all partitions of a node end together.
-	passCost = 1 << 20
+	// passCost is the scheduling cost of the smallest pass. It falls to half at shortestPassBytes, so large partitions end first,
+	// and their catch-up and their tables of statistics overlap with the rest of the build.
+	passCost          = 1 << 20
+	shortestPassBytes = 3 << 30
 )
 
 // UnitID names a unit, and says which texts it holds: those of a range of organizations, up to lastTimestamp, that are in no
@@ -191,9 +193,10 @@ func (u *unit) addPart(part unitPart, cost int64) {
 // the previous ones' share of the pass has elapsed. Large units are due earlier than that, so that a node ends with small ones.
 func computeUnitCosts(units []*unit) []int64 {
 	costs, totalBytes := make([]int64, len(units)), sumBytes(units)
+	totalCost := passCost - passCost*min(totalBytes, shortestPassBytes)/(2*shortestPassBytes)
 	var earlierBytes, previousDueCost int64
 	for i, next := range units {
-		dueCost := (passCost - passCost*min(next.bytes, maxPieceBytes)/(3*maxPieceBytes)) * earlierBytes / totalBytes
+		dueCost := (totalCost - totalCost*min(next.bytes, maxPieceBytes)/(3*maxPieceBytes)) * earlierBytes / totalBytes
 		costs[i], previousDueCost, earlierBytes = dueCost-previousDueCost, dueCost, earlierBytes+next.bytes
 	}
 	return costs

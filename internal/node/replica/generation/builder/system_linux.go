@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -51,7 +52,10 @@ func lowerPriority(processID int, priority Priority) error {
 	if priority == LowPriority {
 		attributes = unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: min(inherited.Nice+lowPriorityNice, maxNice)}
 	}
-	setAttributes := func(id int) error { return unix.SchedSetAttr(id, &attributes, 0) }
+	setAttributes := func(id int) error {
+		// SCHED_IDLE ignores the nice value of attributes. Only a positive one makes /proc/stat tell the worker's time from serving's.
+		return cmp.Or(unix.Setpriority(unix.PRIO_PROCESS, id, int(attributes.Nice)), unix.SchedSetAttr(id, &attributes, 0))
+	}
 	return errors.Join(visitThreads(processID, setAttributes), visitThreads(processID, setAttributes))
 }
 

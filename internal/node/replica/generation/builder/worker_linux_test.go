@@ -39,3 +39,12 @@ func TestWorkerDiesWithItsParent(t *testing.T) {
 		t.Fatalf("worker %d outlived its parent: %v", workerID, errors.Join(err, syscall.Kill(workerID, syscall.SIGKILL)))
 	}
 }
+
+func TestTimeOfAnIdlePriorityWorkerCountsAsNice(t *testing.T) {
+	worker, err := StartWorker(IdlePriority)
+	require.NoError(t, err)
+	defer worker.Stop()
+	status, err := worker.readStatus()
+	require.NoError(t, err)
+	require.Equal(t, maxNice, status.Nice)
+}
