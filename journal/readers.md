@@ -10,7 +10,7 @@ milliseconds. In the run of dabfccc8 on 100 machines only one reader was added, 
 A partition's load is the time that its searches have run, plus 0.25 ms for each read, in cores. The planner divides it among the partition's nodes by their cores. It does not use the
 nodes' own measurements, which would lag behind each new reader by the smoothing time and add too many.
 
-Nodes are hot at 35% of their cores. It was [a tenth](#on-24-machines) while a reader took minutes, as in the table below.
+Nodes are hot at 30% of their cores. It was [a tenth](#on-24-machines) while a reader took minutes, as in the table below.
 Each reader also costs a copy in every build, so it needs nodes that are 1.4 times as busy as the others.
 
 `TestReadersEvenOutAZipfLoad` models the layout of `large`, with routers that fill the least loaded replica first. These are figures of a model, at a mean load of one core.
@@ -62,7 +62,11 @@ In the second run, generators that lost 3 cores together were still the bottlene
 With [copies from all replicas](copies.md), a partition could add five readers at once. One run at the full load showed that the rule was then too eager.
 
 - **The cold first seconds of traffic brought ten readers,** although the busiest node had three idle cores and the p99 was 45 ms. The run ended with 24, which added a quarter to each build and left 3 GB of disk.
-- **Five at once were no faster in sum.** They shared three sources, and all arrived after 40 s. Two now start at a time.
+- **Five at once were no faster in sum.** They shared three sources, and all arrived after 40 s.
 - **A stalled node reported 20 s of searches a second,** and a new controller acted on its first sample. It started ten more. A replica's load is now at most its cores, and a controller measures for 5 s first.
 
-A reader also needs the disk space for one more generation of its whole node, and is removed if a running build would lack space. In the model, the new threshold adds no reader at a mean load of one core, and 27 at two.
+A second run had a threshold of 35% and two readers at once, and was too late. The first build had no reader, its hot nodes had twice the mean search time, and the largest organization's worst p99 was 301 ms. With three or four readers it was 176 to 203.
+
+- The hot nodes were just under the threshold before that build. It is now 30%, and 75% during a build, since a copy harms a short build and arrives after it.
+- Between the build and the drop, no node had space for a reader and a third generation. A reader now needs the space for two generations of its whole node, and is removed if a running build would lack space.
+- A reader of 3 GB took 16 s alone, which its disk limits, and two took 27 s. Three now start at a time, which doubles the partition's capacity. I estimate 60 s for the 5 GB partitions of `large`, where a mean node has space for exactly one.

@@ -103,7 +103,7 @@ func TestPlannerLearnsDelaysAndCoresFromSurveys(t *testing.T) {
 		p = newPlanner(m.Encoded, o.buildObservation(m, &survey{clustermap.NewSurvey(statuses), m}, descriptions, time.Unix(0, 0).Add(elapsed)), DefaultMovesPerNode)
 		require.Equal(t, []bool{false, elapsed == slowDuration}, []bool{p.nodesByID[1].isSlow, p.nodesByID[2].isSlow}, "after %s", elapsed)
 	}
-	require.InDelta(t, 2.8, p.getHotLoad(p.nodes), 1e-9)
+	require.InDelta(t, 2.4, p.getHotLoad(p.nodes), 1e-9)
 }
 
 func TestOnlyLongAndUnusualDelaysMakeANodeSlow(t *testing.T) {

@@ -51,8 +51,8 @@ type nodeObservation struct {
 	// freeBytes is 0 if the node did not report it. isDiskFull means that it reported 0.
 	freeBytes  uint64
 	isDiskFull bool
-	// indexBytes is what one more generation would take, and remainingBuildBytes what the running builds will.
-	indexBytes, remainingBuildBytes uint64
+	// reservedBytes and remainingBuildBytes are the results of estimateBuildBytes.
+	reservedBytes, remainingBuildBytes uint64
 }
 
 type groupObservation struct {
@@ -196,9 +196,9 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 			continue
 		}
 		status := s.Nodes[node.ID]
-		indexBytes, remainingBuildBytes := estimateBuildBytes(status, m.Configuration)
+		reservedBytes, remainingBuildBytes := estimateBuildBytes(status, m.Configuration)
 		result.nodes[uint64(node.ID)] = nodeObservation{
-			indexBytes: indexBytes, remainingBuildBytes: remainingBuildBytes,
+			reservedBytes: reservedBytes, remainingBuildBytes: remainingBuildBytes,
 			isUp: true, isSlow: o.slowness[node.ID].isSlow, isLate: o.slowness[node.ID].lateDuration > 0, coreCount: status.GetCoreCount(),
 			freeBytes: status.GetDiskBuildBytes(), isDiskFull: status != nil && status.DiskBuildBytes == 0,
 		}

@@ -13,6 +13,8 @@ type partitionSize struct {
 	textBytes, dataBytes, largestOrgBytes uint64
 	// diskBytes is what a replica takes with all its generations, and indexBytes what the largest of those does.
 	diskBytes, indexBytes uint64
+	// readerBytes is what a replica takes once it has at least two complete generations.
+	readerBytes uint64
 }
 
 // measurePartition returns the zero value if no replica has answered.
@@ -21,7 +23,8 @@ func (s *survey) measurePartition(partition *clustermap.Partition) (size partiti
 		for _, replica := range s.findReplicas(partition, []clustermap.Node{node}) {
 			size.textBytes, size.dataBytes = max(size.textBytes, replica.TextBytes), max(size.dataBytes, getDataBytes(replica))
 			size.largestOrgBytes, size.indexBytes = max(size.largestOrgBytes, replica.LargestOrgBytes), max(size.indexBytes, getIndexBytes(replica))
-			size.diskBytes = max(size.diskBytes, estimateDiskBytes(s.Nodes[node.ID], replica))
+			diskBytes := estimateDiskBytes(s.Nodes[node.ID], replica)
+			size.diskBytes, size.readerBytes = max(size.diskBytes, diskBytes), max(size.readerBytes, diskBytes+computeReservedBytes(replica))
 		}
 	}
 	return size
@@ -30,6 +33,16 @@ func (s *survey) measurePartition(partition *clustermap.Partition) (size partiti
 func getIndexBytes(replica *pb.ReplicaStatus) (byteCount uint64) {
 	for _, generation := range replica.Generations {
 		byteCount = max(byteCount, generation.DiskBytes)
+	}
+	return byteCount
+}
+
+// computeReservedBytes returns what replica lacks of two generations. The next build usually follows the drop of
+// the older one. A build of a third removes readers if it needs their space.
+func computeReservedBytes(replica *pb.ReplicaStatus) uint64 {
+	byteCount := 2 * getIndexBytes(replica)
+	for _, generation := range replica.Generations {
+		byteCount -= min(byteCount, generation.DiskBytes)
 	}
 	return byteCount
 }
@@ -46,17 +59,17 @@ func estimateDiskBytes(node *pb.GetStatusResponse, replica *pb.ReplicaStatus) ui
 	return byteCount
 }
 
-// estimateBuildBytes returns the disk space that one more generation would take on node, which may be nil, and what its running builds will.
-func estimateBuildBytes(node *pb.GetStatusResponse, configuration *pb.Configuration) (indexBytes, remainingBytes uint64) {
+// estimateBuildBytes sums computeReservedBytes over node, which may be nil, and returns the disk space that its running builds will take.
+func estimateBuildBytes(node *pb.GetStatusResponse, configuration *pb.Configuration) (reservedBytes, remainingBytes uint64) {
 	for _, replica := range node.GetReplicas() {
-		indexBytes += getIndexBytes(replica)
+		reservedBytes += computeReservedBytes(replica)
 		for _, generation := range configuration.GetGenerations() {
 			if status := clustermap.FindGenerationStatus(replica, generation.Id); isIndexingUnready(generation) && status.GetBytesDone() < status.GetBytesTotal() {
 				remainingBytes += uint64(float64(getIndexBytes(replica)) * float64(status.BytesTotal-status.BytesDone) / float64(status.BytesTotal))
 			}
 		}
 	}
-	return indexBytes, remainingBytes
+	return reservedBytes, remainingBytes
 }
 
 // sumReaderBytes returns the disk space that the readers on the node with address take, with one more generation.

@@ -114,7 +114,7 @@ func newPlanner(next *pb.ClusterMap, observed *observation, movesPerNode int) *p
 	}
 	for _, info := range next.Nodes {
 		node := &plannedNode{NodeInfo: info, nodeObservation: observed.nodes[info.Id], isLeaving: info.IsDraining, orgCounts: map[uint64]int{}, sharedCounts: map[*plannedNode]int{}}
-		node.spareBytes = int64(min(node.freeBytes, math.MaxInt64)) - int64(node.indexBytes)
+		node.spareBytes = int64(min(node.freeBytes, math.MaxInt64)) - int64(max(node.reservedBytes, node.remainingBuildBytes))
 		p.nodes, p.nodesByID[info.Id] = append(p.nodes, node), node
 	}
 	p.addGroup(uint32(clustermap.ControlGroupID), next.Control)
@@ -290,7 +290,7 @@ func (p *planner) measureLoads() {
 func (p *planner) accountForMove(group *plannedGroup, move *pb.ReplicaMove, isCopying bool) {
 	source, target := p.nodesByID[move.SourceNodeId], p.nodesByID[move.TargetNodeId]
 	target.freeBytes -= min(target.freeBytes, diskBytesPerTextByte*group.textBytes)
-	target.spareBytes -= int64(group.diskBytes + group.indexBytes)
+	target.spareBytes -= int64(group.readerBytes)
 	if isCopying {
 		target.incomingCount++
 	}

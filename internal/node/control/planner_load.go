@@ -41,16 +41,19 @@ type plannedNode struct {
 	closestPeers []*plannedNode
 	leaders      leaderLoad
 	readLoad     float64
-	// spareBytes is freeBytes, less the incoming replicas and one more generation of every replica.
+	// spareBytes is freeBytes, less the incoming replicas and the space for a build.
 	spareBytes                   int64
 	incomingCount, outgoingCount int
 }
 
 func (n *plannedNode) isAvailable() bool { return n.isUp && !n.isLeaving }
 
+func (n *plannedNode) canJoin(group *plannedGroup) bool {
+	return !slices.Contains(group.plannedVoters, n) && !group.hasNode(n) && !slices.Contains(group.stalledTargets, n.Id)
+}
+
 func (n *plannedNode) canReceive(group *plannedGroup) bool {
-	return !slices.Contains(group.plannedVoters, n) && !group.hasNode(n) && !slices.Contains(group.stalledTargets, n.Id) &&
-		n.freeBytes > diskBytesPerTextByte*group.textBytes
+	return n.canJoin(group) && n.freeBytes > diskBytesPerTextByte*group.textBytes
 }
 
 // listClosestPeers returns at most count peers, those with the most shared partitions.

@@ -99,7 +99,7 @@ func (model *plannerModel) buildObservation() *observation {
 			placementVersion: placement.Version, hasLeader: hasLeader, isSettled: hasLeader && (model.hasExchange == nil || !model.hasExchange(id)),
 			readLoad: model.readRates[id] * readCostSeconds, partitionSize: partitionSize{
 				textBytes: model.textBytes[id], dataBytes: model.textBytes[id], largestOrgBytes: model.largestOrgBytes[id],
-				diskBytes: model.textBytes[id], indexBytes: model.textBytes[id] / 2,
+				readerBytes: model.textBytes[id] * 3 / 2, indexBytes: model.textBytes[id] / 2,
 			},
 			growthBytes: model.growthBytes[id], formerVoters: model.formerVoters[id],
 		}
@@ -110,7 +110,7 @@ func (model *plannerModel) buildObservation() *observation {
 		}
 		for _, nodeID := range slices.Concat(placement.NodeIds, placement.ReaderNodeIds) {
 			node := observed.nodes[nodeID]
-			node.indexBytes += group.indexBytes
+			node.reservedBytes += group.indexBytes
 			observed.nodes[nodeID] = node
 		}
 		observed.groups[id] = group

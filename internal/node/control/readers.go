@@ -14,13 +14,13 @@ import (
 const (
 	// readCostSeconds is what a read costs a node besides its search, mostly in messages.
 	readCostSeconds = 250e-6
-	// By default, a node is hot at the load of hotReadsPerCoreSecond for each core, which is 35% of it. Below that, a reader costs
+	// By default, a node is hot at the load of hotReadsPerCoreSecond for each core, which is 30% of it. Below that, a reader costs
 	// more in copies and builds than it saves. During a build, which it would lengthen, that is buildLoadFactor times as much.
-	hotReadsPerCoreSecond, buildLoadFactor = 1400, 1.5
+	hotReadsPerCoreSecond, buildLoadFactor = 1200, 2.5
 	// Hot nodes that are maxLoadRatio times as busy as the others get a reader for a partition that causes minLoadShare of that.
 	maxLoadRatio, minLoadShare = 1.4, 0.2
 	// maxReaderMoveCount new readers at once use what the voters can send. With more, each would only arrive later.
-	maxReaderMoveCount = 2
+	maxReaderMoveCount = 3
 	// maxReaderCount bounds the cost of a write to the leader.
 	maxReaderCount = 12
 	// readLoadTimeConstant smooths loads, so that a burst neither adds nor removes a reader.
@@ -178,8 +178,8 @@ func (p *planner) sumLoadsWithoutLastReader(group *plannedGroup, nodes []*planne
 func (p *planner) tryAddReader(group *plannedGroup, coreLoad, coreCount float64) bool {
 	var target *plannedNode
 	for _, node := range p.nodes {
-		hasSpace := node.spareBytes > int64(group.diskBytes+group.indexBytes) && node.canReceive(group)
-		if node.isAvailable() && !node.isLate && node.incomingCount < p.movesPerNode && hasSpace && (target == nil || node.getCoreLoad() < target.getCoreLoad()) {
+		canHold := node.spareBytes > int64(group.readerBytes) && node.canJoin(group)
+		if node.isAvailable() && !node.isLate && node.incomingCount < p.movesPerNode && canHold && (target == nil || node.getCoreLoad() < target.getCoreLoad()) {
 			target = node
 		}
 	}

@@ -128,6 +128,16 @@ func TestSurgeStartsSeveralReadersAtOnce(t *testing.T) {
 	require.Len(t, getPlacement(model.m, 1).ReaderNodeIds, 4)
 }
 
+func TestReplicaReservesTheSpaceOfTwoGenerations(t *testing.T) {
+	for expectedBytes, generationBytes := range map[uint64][]uint64{100: {100}, 70: {100, 30}, 0: {100, 100, 30}} {
+		replica := &pb.ReplicaStatus{}
+		for _, byteCount := range generationBytes {
+			replica.Generations = append(replica.Generations, &pb.GenerationStatus{DiskBytes: byteCount})
+		}
+		require.Equal(t, expectedBytes, computeReservedBytes(replica))
+	}
+}
+
 func TestReaderLeavesTheSpaceForItsNodesNextBuild(t *testing.T) {
 	// A node holds 12 replicas, whose next generation takes 6 GB. A reader takes 1 GB, and 0.5 more in that generation.
 	for freeBytes, expectedCount := range map[uint64]int{7.4e9: 0, 7.6e9: 1} {
