@@ -35,7 +35,7 @@ The first design had *skip marks*: a confirmation waits for all voters, unless a
 - The timeout is half the p99 of the node's own writes. A fixed 15 ms refused 12% of the largest organization's searches in the simulated build, and 40 ms would quadruple the p99 of a quiet cluster with one slow machine (by arithmetic).
 - A replica reports the last index at which it has *equaled* a quorum, and not its applied index. Otherwise one that has applied a revocation wrongly would pass the bound.
 
-A refused reply doubles a late replica's work. So the router sends the next 16 to 64 calls to that node without witnesses, and none with them while it is congested. In `TestRefusalsAddLittleWorkToALateReplica`, that bounds the extra work at 2%.
+A refused reply doubles a late replica's work. So the router sends the next 4 to 64 calls to that node without witnesses, and none with them while it is congested. In `TestRefusalsAddLittleWorkToALateReplica`, that bounds the extra work at 2%.
 
 ## What a page depends on
 

@@ -15,9 +15,9 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
-// After a refused reply, the next refusalPenalty calls to its node pass barriers, so refusals add at most about that fraction to its work.
-// Each further call that witnesses have not sped up doubles the penalty, up to maxPenalty.
-const refusalPenalty, maxPenalty = 16, 64
+// After a refused reply, the next minRefusalPenalty calls to its node pass barriers. Each further refusal in a row doubles that number.
+// A node's own choice of a barrier has no penalty, which would outlast its reason and extend to the node's other partitions.
+const minRefusalPenalty, maxRefusalPenalty = 4, 64
 
 // witnessBackoff decides which calls to one node are witnessed. It is safe for concurrent use, but may then lose a count.
 type witnessBackoff struct{ penalty, remainingCount atomic.Int32 }
@@ -26,11 +26,10 @@ func (b *witnessBackoff) admitCall() bool {
 	return b.remainingCount.Load() <= 0 || b.remainingCount.Add(-1) < 0
 }
 
-// recordMiss follows a witnessed call that has passed a barrier after all.
-func (b *witnessBackoff) recordMiss(minPenalty int32) {
-	penalty := max(b.penalty.Load(), minPenalty)
+func (b *witnessBackoff) recordRefusal() {
+	penalty := min(max(2*b.penalty.Load(), minRefusalPenalty), maxRefusalPenalty)
 	b.remainingCount.Store(penalty)
-	b.penalty.Store(min(max(2*penalty, 1), maxPenalty))
+	b.penalty.Store(penalty)
 }
 
 // CallWitnessed runs call, which reads partitionIDs on the node of attempt, and meanwhile asks other voters for their bounds. If those
@@ -55,7 +54,6 @@ func CallWitnessed[Reply interface{ GetNode() *pb.NodeReport }](ctx context.Cont
 	case err != nil: // Any other error, such as a missing generation, can come from an outdated state.
 	case len(timings.GetPartitions()) != len(partitionIDs):
 	case !slices.ContainsFunc(timings.Partitions, func(p *pb.PartitionTimings) bool { return p.Reader != nil }):
-		backoff.recordMiss(0)
 		timings.WitnessCallCount = uint32(len(round.calls))
 		return reply, nil
 	case round.validateReads(ctx, timings.Partitions):
@@ -63,7 +61,7 @@ func CallWitnessed[Reply interface{ GetNode() *pb.NodeReport }](ctx context.Cont
 		timings.WitnessCallCount, timings.WitnessWait = uint32(len(round.calls)), int64(time.Since(replyTime))
 		return reply, nil
 	default:
-		backoff.recordMiss(refusalPenalty)
+		backoff.recordRefusal()
 	}
 	refusedDuration := time.Since(round.startTime)
 	reply, err = call(false)

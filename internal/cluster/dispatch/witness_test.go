@@ -108,6 +108,18 @@ func TestRefusalsAddLittleWorkToALateReplica(t *testing.T) {
 		callCount, _ := countCalls(readerIndex + 1)
 		require.Less(t, callCount, readCount+readCount/50)
 		_, witnessedCount := countCalls(readerIndex)
-		require.GreaterOrEqual(t, witnessedCount, readCount-maxPenalty)
+		require.GreaterOrEqual(t, witnessedCount, readCount-maxRefusalPenalty)
+	})
+}
+
+func TestBarriersThatANodeChoosesSuppressNoLaterWitness(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for range 10 {
+			_, err := CallWitnessed(t.Context(), f.Dispatcher, Attempt{nodeID: 1}, []keyspace.PartitionID{1}, func(isWitnessed bool) (*pb.ScoreResponse, error) {
+				require.True(t, isWitnessed)
+				return &pb.ScoreResponse{Node: &pb.NodeReport{Timings: &pb.CallTimings{Partitions: []*pb.PartitionTimings{{Barrier: 1}}}}}, nil
+			})
+			require.NoError(t, err)
+		}
 	})
 }
