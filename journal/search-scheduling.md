@@ -36,3 +36,13 @@ So on a machine whose kernel leaves no core idle, the spare processors cost abou
 One node and its router on three cores of a busy machine did, with 250,000 documents in two organizations. At 1,800 and 2,250 queries a second, 5.5 and 15.6% of the requests were refused before, and 1.4 and 13.0% after, in one run each.
 Most of those refusals were the router's. Waiting paragraphs counted as slow requests and lowered its limit, and a paragraph that had waited ran before all short searches. Both are fixed.
 On the fake clock the slowest short search then takes under 25 ms. Three pairs of runs on real processes varied too much to show a gain: 0 to 10% were refused at about the capacity.
+
+`uneven` kept its guards in three runs of three at 174000f8, with a warm-up of 12 s and 10 s after each switch. The worst 10 s had a p99 of 86, 37 and 39 ms, and 101, 54 and 50 for the largest organization. Nothing was degraded.
+
+## What stands in the way
+
+In three builds on 24 machines under the full load, at most 0.003% of the requests were degraded. The largest organization's worst p99 was 176 to 301 ms, and that of a plain round trip 80 to 130.
+Its slowest 1% waited 12, 32 and 110 ms for a slot, and most of the rest of their time for the network.
+
+A node's threads also waited 3.6 to 3.9 s a second in the kernel's run queue, beside an idle core and 1.2 cores of idle-priority workers. My inference is that those workers make the kernel stop looking for a free core, so a woken thread
+waits for the end of a search's time slice. A shorter slice for the node and the router, by `sched_setattr`, is untried, and so is a run on those machines without the spare processors.
