@@ -23,6 +23,8 @@ const (
 	runBytesPerOccurrence = 4
 	// maxRetainedSegmentBytes is the largest segment from runs whose buffers are kept for the next one.
 	maxRetainedSegmentBytes = 8 << 20
+	// The postings of a batch with fewer than minLentPositionCount occurrences would outgrow the memory of its positions.
+	minLentPositionCount = 1 << 16
 )
 
 // Document is the input of a Builder.
@@ -139,12 +141,23 @@ func (b *Builder) addFields(document *Document) {
 // and starts an empty batch.
 func (b *Builder) Finish() *Segment { return b.finishBatch(b.writeTerms) }
 
-// FinishInPlace is Finish for a segment that is valid only until the next call of b. That saves a worker a quarter of its memory.
+// FinishInPlace is Finish for a segment that is valid only until the next call of b. That saves a worker a third of its memory.
 func (b *Builder) FinishInPlace() *Segment {
 	return b.finishBatch(func() {
-		b.writeTerms()
+		if len(b.runs.runs) == 0 && b.inverter.getOccurrenceCount() >= minLentPositionCount {
+			b.visitTerms(&b.inverter, b.analyzer, b.addTermInPlace)
+		} else {
+			b.writeTerms()
+		}
 		b.writer.output = viewBytes(b.inverter.positions)
 	})
+}
+
+// addTermInPlace lends the writer the memory of the earlier terms' positions.
+func (b *Builder) addTermInPlace(text []byte, positions []uint32) {
+	all := b.inverter.positions
+	b.writer.lendOutput(viewBytes(all[:cap(all)-cap(positions)]))
+	b.writer.addTerm(text, positions)
 }
 
 func (b *Builder) finishBatch(writeTerms func()) *Segment {

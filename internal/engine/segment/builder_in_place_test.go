@@ -1,7 +1,9 @@
 package segment
 
 import (
+	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -27,4 +29,22 @@ func TestFinishInPlaceWritesTheSameBytes(t *testing.T) {
 		}
 	}
 	require.GreaterOrEqual(t, inPlaceCount, 2)
+}
+
+func TestPostingsThatOverwritePositionsEqualOthers(t *testing.T) {
+	scheme, err := analysis.ParseScheme([]byte(analysis.BenchmarkSchemeJSON))
+	require.NoError(t, err)
+	random, copying, inPlace := rand.New(rand.NewPCG(5, 5)), NewBuilder(scheme), NewBuilder(scheme)
+	// The postings of rare terms outgrow the positions, and the table of short documents outgrows the headroom.
+	for _, batch := range []struct{ vocabularySize, documentLength int }{{500, 2000}, {1 << 20, 2000}, {500, 2000}, {500, 20}} {
+		for range 2 * minLentPositionCount / batch.documentLength {
+			var body []byte
+			for range batch.documentLength {
+				body = fmt.Appendf(body, "%d ", random.IntN(batch.vocabularySize))
+			}
+			copying.Add(Document{Body: body})
+			inPlace.Add(Document{Body: body})
+		}
+		require.True(t, bytes.Equal(copying.Finish().data, inPlace.FinishInPlace().data), "%+v", batch)
+	}
 }

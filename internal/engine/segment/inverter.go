@@ -20,6 +20,8 @@ const (
 	fillerOccurrence = occurrence(maxSkip<<termBits | termMask)
 	// occurrencesPerBlock is the capacity beyond which a batch adds a block. Growing one slice would touch four times the memory.
 	occurrencesPerBlock = 1 << 18
+	// For each positionsPerHeadroom positions, one unused element precedes them, so that postings can overwrite them from the start.
+	positionsPerHeadroom = 8
 )
 
 // getCountIndex returns the index of an occurrence's term in inverter.counts, which is 0 for fillerOccurrence.
@@ -165,27 +167,30 @@ func (v *inverter) groupPositions(terms []analysis.TermID) []uint32 {
 		*count, offset = offset, offset+*count
 	}
 	counts[0] = offset
-	if count := v.getOccurrenceCount(); count > len(v.positions) {
-		v.positions = make([]uint32, count+count/8)
+	count := v.getOccurrenceCount()
+	headroom := count / positionsPerHeadroom
+	if headroom+count > len(v.positions) {
+		v.positions = make([]uint32, headroom+count+count/8)
 	}
+	positions := v.positions[headroom:]
 	position := ^uint32(0)
 	for _, block := range v.fullBlocks {
-		position = v.groupBlock(block, position)
+		position = v.groupBlock(block, positions, position)
 	}
-	v.groupBlock(v.occurrences, position)
+	v.groupBlock(v.occurrences, positions, position)
 	counts[0], v.occurrences, v.nextPosition = 0, v.occurrences[:0], 0
 	v.fullBlocks, v.fullBlockOccurrenceCount = v.fullBlocks[:0], 0
-	return v.positions
+	return positions
 }
 
 // groupBlock takes the position before block, and returns its last one.
-func (v *inverter) groupBlock(block []occurrence, position uint32) uint32 {
+func (v *inverter) groupBlock(block []occurrence, positions []uint32, position uint32) uint32 {
 	var indexes [512]uint32
 	for part := range slices.Chunk(block, len(indexes)) {
 		// In one loop, each store that misses the CPU cache would delay the following ones.
 		assignIndexes(part, v.counts, indexes[:len(part)])
-		prefetchElements(v.positions, indexes[:len(part)])
-		position = storePositions(part, indexes[:len(part)], v.positions, position)
+		prefetchElements(positions, indexes[:len(part)])
+		position = storePositions(part, indexes[:len(part)], positions, position)
 		v.finishStep()
 	}
 	return position

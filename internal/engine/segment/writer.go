@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 // writer encodes one segment at a time: all documents first, then the terms in order.
@@ -13,6 +14,30 @@ type writer struct {
 	dictionary dictionaryWriter
 	// output, if addTerms leaves it large enough, holds the next segment in place of a new allocation.
 	output []byte
+	// lentPostings is the buffer that lendOutput has last given to postings, and ownPostings the one that it had before.
+	lentPostings, ownPostings []byte
+}
+
+// lendOutput makes the postings start at their final offset in prefix, which is the start of the later output and longer at each call.
+// Postings that outgrow it move to a buffer of their own.
+func (w *writer) lendOutput(prefix []byte) {
+	offset := w.getPostingsOffset()
+	if w.postings.getSize() == 0 && offset < len(prefix) {
+		w.ownPostings = w.postings.buffer
+	} else if !w.arePostingsLent() {
+		return
+	}
+	w.lentPostings = slices.Clip(prefix[offset:])
+	w.postings.buffer = w.lentPostings
+}
+
+func (w *writer) arePostingsLent() bool {
+	return w.lentPostings != nil && &w.lentPostings[0] == &w.postings.buffer[0]
+}
+
+func (w *writer) getPostingsOffset() int {
+	table := &w.documents.table
+	return headerSize + getColumnsSize(table.count, table.positionCount) + w.documents.records.getSize()
 }
 
 // addTerm appends a term with its increasing positions.
@@ -25,7 +50,10 @@ func (w *writer) reset() {
 	w.documents.reset()
 	w.postings.reset()
 	w.dictionary.reset()
-	w.output = nil
+	if w.arePostingsLent() {
+		w.postings.buffer = w.ownPostings
+	}
+	w.output, w.lentPostings, w.ownPostings = nil, nil, nil
 }
 
 // finish calls addTerms, returns the accumulated segment and resets w.
@@ -39,7 +67,7 @@ func (w *writer) finish(addTerms func()) (*Segment, error) {
 	w.postings.prepareDocuments(table, totals)
 	addTerms()
 	clear(w.postings.extend(kernelPadding))
-	postingsOffset := headerSize + getColumnsSize(table.count, table.positionCount) + w.documents.records.getSize()
+	postingsOffset := w.getPostingsOffset()
 	dictionaryOffset := postingsOffset + w.postings.getSize()
 	termIndexOffset := dictionaryOffset + len(w.dictionary.entries)
 
