@@ -35,7 +35,8 @@ Home first saves calls, and no latency. The further rounds here are mostly probe
 | One round | 9.1 (8.8–9.6) | 33–80 | 1.17 | 4.4 | 8.2 | 2.50 | 0.56 |
 | And pinned confirmation | 9.1 (8.7–9.5) | 33–85 | 1.18 | 4.4 | 8.2 | 2.46 | 0.44 |
 
-Only the guess shortens the median. The table alone shows no gain at this size, and the pin none in latency. A sixth of the guessed searches still fetch texts in a second round.
+Only the guess shortens the median. The table alone shows no gain at this size, and the pin none in latency. A sixth of the guessed searches still took a second round. I blamed texts, which later counts put at 0.2 to 3.6% of the searches.
+Most resolved the user again: probes, recent rejections, and replicas for which the router had no token yet.
 In the closed loop, the build without tables answered 254 to 303 queries per CPU-second, and the mix of the four variants 284 to 310. The ranges overlap.
 
 On 100 machines (`large`, one run, no violation), the largest organization took 1.2 rounds, 9 calls and 8.4 barriers, in place of 3.8, 40 and 18. It had 8 partitions in place of 16.
@@ -43,7 +44,7 @@ But its 15 to 22 ms of search now ran on 24 nodes, which saturated at half of th
 
 ## Why no second resolution is needed
 
-The router keeps each replica's last position, its *token*, with the ID of that replica's catalog, because [a recovery reuses positions](bugs/recover_reuses_search_positions.md).
+The router keeps each partition's last position, its *token*, with the ID of its history, because [a recovery reuses positions](bugs/recover_reuses_search_positions.md). A token for each replica was too old for those that a router rarely asks.
 A page whose dependencies were all written at or before the tokens is the page of the search's start. I had [rejected this](two-rounds.md#rejected), since a router's tokens are dozens of ACL changes old.
 But that test asked whether *any* ACL had changed. Only a document that the user could read at the token, and that would be on the page now, can be wrongly missing.
 
@@ -52,7 +53,7 @@ The grant index already answers that. It never removes a grant between two build
 | Wrong guess | How it showed | Fix |
 | --- | --- | --- |
 | The grant index keeps every grant. | By reading the code: a principal loses its ID with its last ACL, and its grants cannot be found then. | The index records when each name lost its ID. |
-| Few rejected documents are recent. | 2.4% of the queries took a further round with only a few edits for each token's age, and 100 routers would see about 200. The newest segments are too small for masks, so other users' edits reach the ACL check. | The 32 most recent rejections are looked up in the grants. |
+| Few rejected documents are recent. | 2.4% of the queries took a further round with only a few edits for each token's age, and 100 routers would see about 200. The newest segments are too small for masks, so other users' edits reach the ACL check. | The 128 most recent rejections are looked up in the grants. |
 | A router can remember each user's groups. | By arithmetic: among 100 routers, one sees an agent of the largest organization every 10 s, and that agent's groups change every 2 s. | The router copies all memberships, and every reply of the home partition brings the changes. |
 
 A search for a document that was just written always takes the further round, which is one call to the home partition. The benchmark's visibility probes are such searches.
@@ -70,8 +71,11 @@ One round has no threshold, and returns 40 texts for a page of 10 on eight parti
 | The sixth score, as from one of eight partitions | 1,022–1,273 | 179–231 | 454–580 | 891–1,067 | 31,100–38,300 |
 
 So the threshold saves a third, and not the 3 to 6% that [small partitions](fan-out.md) had shown. My first rule asked the home partition first from 16 million postings on. That followed the chunker and not the cost: on 100 machines it
-held for almost no query of the first generation, and for most of the second's (1.75 to 1.85 rounds), whatever the load. Now the nodes' reports decide: home first while searches take half the cores of any of the organization's nodes.
-A paragraph waits for three quarters, since two of its runs in series would set the p99. **This rule has not run on many machines.** A threshold remembered from earlier searches would need the same query and the same permissions on the same router.
+held for almost no query of the first generation, and for most of the second's (1.75 to 1.85 rounds), whatever the load. Now the nodes' reports decide: home first while searches take three quarters of the cores of any of the organization's nodes.
+At one half, the largest organization took 1.4 to 1.8 rounds on 24 machines, also outside builds, which doubled its median. **Three quarters has not run on many machines.**
+
+No threshold without a round trip was worth building. One remembered from earlier searches needs the same query and permissions on the same router, and would save about 6% by arithmetic.
+A limit of 6 hits for each partition, with a further round if that is too few, saved 5 to 15% of the ranking in two noisy runs of `benchmarks/engine`.
 
 ## The model
 
@@ -85,5 +89,5 @@ It has one document, and no grant index; `TestNoDocumentIsMissedThatLostItsReade
 | --- | --- |
 | [Witnesses](witnesses.md) in place of barriers | Built later. |
 | Read leases | Rejected. They were 14% faster than witnesses at light load in that simulation, but assume bounded clock drift, also while a machine is paused. A dead replica would block revocations until its lease ends. |
-| Typos and `name:value` | They take the earlier rounds, in which all partitions agree on the query's expansion. So does a router's first search in each generation. |
-| Guesses for an organization with synonyms, or with over 50,000 memberships | It takes home first. The router would need the analyzed synonyms, or a partial copy. |
+| Misspelled words and `name:value` | They take the earlier rounds, in which all partitions agree on the query's expansion: four or five for a misspelled word. So does a router's first search in each generation. |
+| Guesses for an organization with over 50,000 memberships | It takes home first. The router would need a partial copy. |

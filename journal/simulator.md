@@ -41,7 +41,7 @@ Wrong guesses: the length of the directory's name, the start time of the process
 - **[A damaged manifest hid rows](bugs/damaged_manifest_hides_rows.md)** in seed 104.
 - **No other bug of the product,** in 1,013 seeds with 706 virtual minutes, spread over six commits during the work on cluster version 3. The goal of 10,000 minutes would take about 65 hours of CPU time (an extrapolation).
 
-Scripts detect all 21 injected defects that have one. Random faults are less sure. Of seeds 1 to 20, with `-bugs`, all detected `skip-read-barrier`, and 9 `trust-guessed-user`. The other defects were not measured that way.
+Scripts detect all injected defects that have one. Random faults are less sure. Of seeds 1 to 20, with `-bugs`, all detected `skip-read-barrier`, and 9 `trust-guessed-user`. The other defects were not measured that way.
 
 ## Cost
 
@@ -60,5 +60,5 @@ The remaining profile is flat: the product's own work for each request. The scri
 
 - Power loss drops only unsynced writes through `vfs.FS`. Segment files of workers, and creations, renames and removals, survive it.
 - The workload has no rollback of some organizations, no repository backup and no `recover`.
-- Three safeguards of the one-round search have no injected defect: the home partition's check of the generation, `precedesTokens`, and the confirmation of a pinned view. Nor has the gate's majority.
+- The tracking of documents that have left a page has a property test, and no injected defect.
 - A mixed cluster needs two binaries, so only the finalization is simulated.

@@ -26,6 +26,23 @@ Four seeds of 1 s, or of 5 s where marked. With 1 s, single stalls decide the la
   witnesses). With a timeout of 15 ms and busier machines, that partition's log collapsed under those records.
 - **Leases** assume bounded clock drift, also while a machine is paused, and a dead replica would block revocations until its lease ends.
 
+## Measured
+
+| 24 machines, full load, one job each way | p50, ms | In a build | p99 in the build's worst 10 s, ms | Revocation p99 in a build, ms |
+| --- | --- | --- | --- | --- |
+| Barriers | 18 | 27 | 158 | 160 |
+| Witnesses | 13 | 21 | 200, and 158 in a later job | 210 |
+
+Outside the builds both p99s were equal, and witnesses took no more CPU time. A mean query had 1.03 rounds, 1.6 calls, 1.4 witnesses and 0.3 barriers. **The simulated gain in the p99 did not appear:** 15 to 20% of the calls still
+passed a barrier, the longest stage of the slowest queries. Two causes are fixed since that run.
+
+| Cause | How it showed | Fix |
+| --- | --- | --- |
+| The router also backed off when a node had chosen a barrier itself. That outlasted the replica's lateness, and covered the whole node. | In the logs of slow searches, four of five calls with a barrier had no witness. | Only refusals count. On `uneven`, calls without witnesses fell from 5.3% to 1.5–1.7% (one run before, two after). |
+| A member that became awaited during a confirmation was not asked for that entry, and so was skipped again. | Four tests failed in 20 to 40% of their runs on many cores. | It is asked at once. |
+
+In two of three runs on the bench box, the warm-up with witnesses stalled for seconds, and in none with barriers. The cause is unknown, and three later runs had no stall.
+
 ## Awaited members
 
 The first design had *skip marks*: a confirmation waits for all voters, unless a quorum has marked the late ones up to that entry. I inverted it. Each digest lists the members that its sender awaits, and a bound follows the applied index for all others.
@@ -54,3 +71,6 @@ A rejected document counts only if the user is among its grants, which outlive a
 
 `TestWitnessedReadReflectsEveryConfirmedEntryUnlessARuleIsOmitted` runs the router's real validation. Its 14 scenarios have restarts, snapshots, a reader, paused copies, a wrong digest, a recovery, a split and moves, in about 2 million states.
 All are safe, and each of 12 omitted rules gives a stale read. It assumes Raft, has no elections, and reduces a recovery to one survivor.
+
+It also proves a copied disk in one step, and so missed a stale read that a review found: a new copy could help to confirm an entry while the old one still was a witness. A copy now sends no digest until all voters know it
+(`TestCopyOfWitnessConfirmsNoEntryBeforeAllVotersKnowIt`).

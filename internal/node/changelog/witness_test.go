@@ -113,24 +113,24 @@ func TestFollowerConfirmsWithoutAwaitedLeaderThatIsSilent(t *testing.T) {
 
 func TestMemberWithoutWitnessedReadsCostsNoMessages(t *testing.T) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
-		var digestCount atomic.Int64
+		var requestCount atomic.Int64
 		c.network.setFilter(func(_ link, message *pb.RaftMessage) bool {
-			if message.Body == nil && message.Digest != nil {
-				digestCount.Add(1)
+			if message.Body == nil && message.Digest.GetRequestedIndex() != 0 {
+				requestCount.Add(1)
 			}
 			return true
 		})
-		countDigestMessages := func() int64 {
+		countDigestRequests := func() int64 {
 			synctest.Wait()
-			digestCount.Store(0)
+			requestCount.Store(0)
 			c.appendValues(1, 1, 0)
 			synctest.Wait()
-			return digestCount.Load()
+			return requestCount.Load()
 		}
 		c.startWitnessedReads(nodeA, nodeB, nodeC)
-		require.EqualValues(t, 4, countDigestMessages())
+		require.EqualValues(t, 2, countDigestRequests())
 		c.appendValues(1, maxEntriesPerWitnessedRead, 0)
-		require.EqualValues(t, 2, countDigestMessages())
+		require.EqualValues(t, 1, countDigestRequests())
 	})
 }
 
