@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -110,13 +111,19 @@ func runRollingUpgrade(t *testing.T, current, next string, nextVersion version.V
 		require.NoError(t, end())
 		waitUntilStable()
 	}
+	replaceDisk := func(node *localcluster.Process) {
+		injectFault(node.Kill, func() error { return errors.Join(os.RemoveAll(node.DataDirectory), node.Restart()) })
+	}
 
 	replaceBinary(next, f.Nodes[0], f.Routers[0])
+	// Each release copies all its replicas from the other: here, and before the last node's upgrade.
+	replaceDisk(f.Nodes[0])
 	require.Contains(t, f.runClientCommand(3, "", "upgrade", "finalize"), "node "+f.Nodes[1].Address+" supports only")
 	// The majority has one node of each release.
 	injectFault(f.Nodes[1].Kill, f.Nodes[1].Restart)
 	replaceBinary(next, f.Nodes[1])
 	injectFault(f.Nodes[0].Pause, f.Nodes[0].Resume)
+	replaceDisk(f.Nodes[2])
 	replaceBinary(next, f.Nodes[2])
 	require.Contains(t, f.runClientCommand(3, "", "upgrade", "finalize"), "a router on")
 	// This downgrade replays a log that the next release has written.
