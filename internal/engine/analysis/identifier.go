@@ -3,7 +3,6 @@ package analysis
 import (
 	"math"
 	"slices"
-	"strings"
 	"unicode/utf8"
 )
 
@@ -83,7 +82,7 @@ func (p *pipeline) joinParts(first, second pendingToken) pendingToken {
 
 // isHexadecimalNumber reports whether text may be a hash or a random ID, which seldom repeats.
 func isHexadecimalNumber(text []byte) bool {
-	isOther := func(character byte) bool { return strings.IndexByte("0123456789abcdefABCDEF", character) < 0 }
+	isOther := func(character byte) bool { return character-'0' > 9 && character|0x20-'a' > 'f'-'a' }
 	return len(text) >= minHashBytes && !slices.ContainsFunc(text, isOther)
 }
 

@@ -229,7 +229,8 @@ loop:
 
 compress:
 	VPTESTMD      (SI), Z1, K1, K2
-	VPCOMPRESSD.Z Z2, K2, Z0
+	VMOVDQA32     Z2, Z0 // With zero masking, AMD's processors would wait for the previous result.
+	VPCOMPRESSD   Z0, K2, Z0
 	VMOVDQU32     Z0, (DI)(DX*4)
 	KMOVW         K2, AX
 	POPCNTL       AX, AX
@@ -255,7 +256,8 @@ TEXT ·listBitIndexesAVX512(SB), NOSPLIT, $0-64
 loop:
 	KMOVQ         (SI), K1
 	POPCNTQ       (SI), R9
-	VPCOMPRESSB.Z Z2, K1, Z0
+	VMOVDQA32     Z2, Z0
+	VPCOMPRESSB   Z0, K1, Z0
 	VPBROADCASTD  DX, Z3
 	LEAQ          (DI)(R8*4), R10
 	ADDQ          R9, R8
