@@ -57,34 +57,3 @@ func convertFields(fields []fieldPosting, documents []uint32, impacts []Impacts,
 	}
 	return convertFieldsPortable(fields, documents, impacts, isBM25)
 }
-
-// prefetchElements is only a hint. indexes must not be empty.
-//
-//go:noescape
-func prefetchElements(values, indexes []uint32)
-
-//go:noescape
-func setBucketBitsBMI2(buckets *byte, positions []uint32, width uint)
-
-// setBucketBits requires at least one position.
-func setBucketBits(buckets []byte, positions []uint32, width uint) {
-	if !canCollectWithAVX2 {
-		setBucketBitsPortable(buckets, positions, width)
-		return
-	}
-	last := len(positions) - 1
-	_ = buckets[(uint(positions[last])>>width+uint(last))/8|7]
-	setBucketBitsBMI2(&buckets[0], positions, width)
-}
-
-//go:noescape
-func putValuesBMI2(buffer *byte, values []uint32, width, bitCount uint, pending uint64)
-
-// putValues requires a buffer from reserve.
-func (s bitStream) putValues(buffer []byte, values []uint32, width uint) {
-	if hasFastPDEP && 2*width <= maxRunBits {
-		putValuesBMI2(&buffer[0], values, width, s.bitCount, s.pending)
-	} else {
-		s.putValuesPortable(buffer, values, width)
-	}
-}

@@ -6,7 +6,13 @@ func (w *postingsWriter) collectFields(positions []uint32) uint32 {
 	return w.collectFieldsPortable(positions)
 }
 
-func prefetchElements(_, _ []uint32) {}
+func countOccurrences(occurrences []occurrence, counts []uint32) {
+	countOccurrencesPortable(occurrences, counts)
+}
+
+func scatterPositions(occurrences []occurrence, counts, positions []uint32, position uint32) uint32 {
+	return scatterPositionsPortable(occurrences, counts, positions, position)
+}
 
 func setBucketBits(buckets []byte, positions []uint32, width uint) {
 	setBucketBitsPortable(buckets, positions, width)

@@ -63,15 +63,41 @@ func requirePortableImpacts(t *testing.T, fields []fieldPosting, isBM25 bool) {
 	require.Equal(t, expectedImpacts[:expected.documentCount], impacts[:expected.documentCount], "fields=%x", fields)
 }
 
+func TestInversionKernelsEqualPortable(t *testing.T) {
+	random := rand.New(rand.NewPCG(6, 6))
+	for range 300 {
+		termCount, length := 1+random.IntN(50), random.IntN(1500)
+		occurrences := make([]occurrence, length+random.IntN(100))
+		for i := range occurrences {
+			term := occurrence(random.IntN(termCount))
+			occurrences[i] = []occurrence{term, term, term | variantSkip, term | maxSkip<<termBits, fillerOccurrence}[random.IntN(5)]
+		}
+		occurrences = occurrences[:length]
+		expectedCounts, counts := make([]uint32, termCount+1), make([]uint32, termCount+1)
+		countOccurrencesPortable(occurrences, expectedCounts)
+		countOccurrences(occurrences, counts)
+		require.Equal(t, expectedCounts, counts)
+
+		offset := uint32(0)
+		for i, count := range counts {
+			expectedCounts[i], counts[i], offset = offset, offset, offset+count
+		}
+		expected, actual := make([]uint32, length), make([]uint32, length)
+		require.Equal(t, scatterPositionsPortable(occurrences, expectedCounts, expected, 7), scatterPositions(occurrences, counts, actual, 7))
+		require.Equal(t, expected, actual)
+		require.Equal(t, expectedCounts, counts)
+	}
+}
+
 func TestPositionKernelsEqualPortable(t *testing.T) {
 	random := rand.New(rand.NewPCG(4, 4))
 	for range 3000 {
 		width, positions := random.UintN(33), make([]uint32, 1+random.IntN(70))
 		for i := range positions {
-			positions[i] = uint32(random.Uint64N(min(uint64(300)<<width, 1<<32)))
+			positions[i] = uint32(random.Uint64N(min(uint64(30<<(len(positions)%6))<<width, 1<<32)))
 		}
 		slices.Sort(positions)
-		expected, actual := make([]byte, 320), make([]byte, 320)
+		expected, actual := make([]byte, 400), make([]byte, 400)
 		setBucketBitsPortable(expected, positions, width)
 		setBucketBits(actual, positions, width)
 		require.Equal(t, expected, actual, "width=%d, positions=%v", width, positions)

@@ -20,6 +20,8 @@ const (
 	fillerOccurrence = occurrence(maxSkip<<termBits | termMask)
 	// occurrencesPerBlock is the capacity beyond which a batch adds a block. Growing one slice would touch four times the memory.
 	occurrencesPerBlock = 1 << 18
+	// occurrencesPerStep are grouped in about 10 µs.
+	occurrencesPerStep = 4096
 	// For each positionsPerHeadroom positions, one unused element precedes them, so that postings can overwrite them from the start.
 	positionsPerHeadroom = 8
 )
@@ -152,7 +154,7 @@ func (v *inverter) countTerms(termCount int) []analysis.TermID {
 	return v.terms[:distinctCount]
 }
 
-func countOccurrences(occurrences []occurrence, counts []uint32) {
+func countOccurrencesPortable(occurrences []occurrence, counts []uint32) {
 	for _, current := range occurrences {
 		counts[getCountIndex(current)]++
 	}
@@ -185,34 +187,28 @@ func (v *inverter) groupPositions(terms []analysis.TermID) []uint32 {
 
 // groupBlock takes the position before block, and returns its last one.
 func (v *inverter) groupBlock(block []occurrence, positions []uint32, position uint32) uint32 {
-	var indexes [512]uint32
-	for part := range slices.Chunk(block, len(indexes)) {
-		// In one loop, each store that misses the CPU cache would delay the following ones.
-		assignIndexes(part, v.counts, indexes[:len(part)])
-		prefetchElements(positions, indexes[:len(part)])
-		position = storePositions(part, indexes[:len(part)], positions, position)
+	for len(block) > 0 {
+		length := min(len(block), occurrencesPerStep) // slices.Chunk would clip the capacity, which the kernel reads ahead into.
+		position, block = scatterPositions(block[:length], v.counts, positions, position), block[length:]
 		v.finishStep()
 	}
 	return position
 }
 
-// assignIndexes sets indexes to the next index of each occurrence's term, and advances that in counts.
-//
-//go:noinline
-func assignIndexes(occurrences []occurrence, counts, indexes []uint32) {
-	for i, current := range occurrences[:len(indexes)] {
-		index := &counts[getCountIndex(current)]
-		indexes[i], *index = *index, *index+1
-	}
-}
-
-// storePositions writes the position of each occurrence to its index. It takes the position before them, and returns the last.
-//
-//go:noinline
-func storePositions(occurrences []occurrence, indexes, positions []uint32, position uint32) uint32 {
-	for i, current := range occurrences[:len(indexes)] {
-		position += uint32(int32(current)>>termBits + 1)
-		positions[indexes[i]] = position
+// scatterPositionsPortable writes the position of each occurrence to the next index of its term, and advances that in counts.
+// It takes the position before the occurrences, and returns the last.
+func scatterPositionsPortable(occurrences []occurrence, counts, positions []uint32, position uint32) uint32 {
+	var indexes [512]uint32
+	for part := range slices.Chunk(occurrences, len(indexes)) {
+		// In one loop, each store that misses the CPU cache would delay the following ones.
+		for i, current := range part {
+			index := &counts[getCountIndex(current)]
+			indexes[i], *index = *index, *index+1
+		}
+		for i, current := range part {
+			position += uint32(int32(current)>>termBits + 1)
+			positions[indexes[i]] = position
+		}
 	}
 	return position
 }

@@ -39,7 +39,7 @@ func newPositionList(data []byte, count, positionCount uint32) PositionList {
 func (w *bitWriter) appendPositionList(positions []uint32, positionCount uint32) {
 	list := newPositionList(nil, uint32(len(positions)), positionCount)
 	start, width := w.getSize(), uint(list.lowWidth)&63
-	buffer, _ := w.reserve(8 + uint(list.lowOffset))
+	buffer, _ := w.reserve(8 + 8*wordSize + uint(list.lowOffset))
 	data := buffer[start:]
 	clear(data[:list.lowOffset/8+1])
 	samples, buckets := data[:list.bucketsOffset/8], data[list.bucketsOffset/8:]
