@@ -36,7 +36,7 @@ func TestKernelsListEqualBucketEnds(t *testing.T) {
 	}
 }
 
-func TestPositionKernelsWithoutAVX512(t *testing.T) {
+func TestKernelsWithoutAVX512(t *testing.T) {
 	defer func(previous bool) { hasAVX512VBMI2 = previous }(hasAVX512VBMI2)
 	hasAVX512VBMI2 = false
 	t.Run("intersector", TestIntersectorSelectsThePresentPositions)
@@ -44,4 +44,5 @@ func TestPositionKernelsWithoutAVX512(t *testing.T) {
 	t.Run("chunks", TestChunkKernelsEqualPortableVersions)
 	t.Run("levels", TestKernelsEqualPortableVersions)
 	t.Run("list", TestPositionListEqualsSlice)
+	t.Run("chunks", TestBuilderMatchesNaiveIndex)
 }
