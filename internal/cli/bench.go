@@ -157,7 +157,7 @@ func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, ru
 	flags.StringVar(&f.profileName, "profile", defaultProfile,
 		"small (20,000 documents, 3 nodes, 4 cores), serving (100,000, 3 nodes, 12 cores), standard (1.5 million, 6 nodes, 24 cores), "+
 			"uneven (750,000, 12 nodes of which 2 are slow, 24 cores), hot (the same without slow nodes, in 20 organizations, under 2.5 times the load), "+
-			"wide (50 million short ones, 24 nodes, 300 routers), "+
+			"dense (750,000, 3 nodes of 960 MiB; needs root), wide (50 million short ones, 24 nodes, 300 routers), "+
 			"or for an existing cluster medium (3 million), quarter (12.5 million) or large (50 million)")
 	flags.BoolVar(&f.overrides.OmitsStalls, "no-stalls", false, "run the profile uneven without slow machines, as its baseline")
 	flags.StringVar(&f.config.CorpusPath, "corpus", "", "NDJSON `FILE` with org, id, title and body, in place of synthetic text")
@@ -171,6 +171,9 @@ func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, ru
 	flags.IntVar(&f.overrides.RouterCount, "routers", 0, "number of routers (default the profile's)")
 	flags.IntVar(&f.overrides.PartitionCount, "partitions", 0, "number of partitions (default that of init)")
 	flags.IntVar(&f.overrides.CoreCount, "cores", 0, "cores of the whole cluster, which also set the live load (default the profile's)")
+	flags.IntVar(&f.overrides.NodeLimits.MemoryMiB, "node-memory-mib", 0, "limit the memory of each node with its workers and page cache, as root (default the profile's)")
+	flags.IntVar(&f.overrides.NodeLimits.ReadsPerSecond, "node-reads", 0, "limit each node's disk reads a second, as root")
+	flags.IntVar(&f.overrides.NodeLimits.ReadMegabytesPerSecond, "node-read-mb", 0, "limit the MB a second that each node reads from its disk, as root")
 	flags.DurationVar(&f.overrides.WarmUpDuration, "warm-up", 0, "time under traffic before the rebuild or the first measurement (default the profile's)")
 	flags.DurationVar(&f.overrides.ServeDuration, "serve", 0, "time under traffic after each switch, or of each measurement (default the profile's)")
 	command.MarkFlagsMutuallyExclusive("corpus", "documents")
@@ -182,7 +185,7 @@ func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, ru
 }
 
 func (f *benchFlags) completeConfig(command *cobra.Command) error {
-	if err := checkPositiveFlags(command, "documents", "organizations", "nodes", "routers", "partitions", "cores"); err != nil {
+	if err := checkPositiveFlags(command, "documents", "organizations", "nodes", "routers", "partitions", "cores", "node-memory-mib", "node-reads", "node-read-mb"); err != nil {
 		return err
 	}
 	if style := f.config.TextStyle; style != "" && !slices.Contains(corpus.GetStyles(), style) {

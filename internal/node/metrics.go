@@ -44,6 +44,7 @@ var (
 	cacheGauge          = describeMetric("node_index_cache_bytes", "Index blocks in memory.")
 	cacheLimitGauge     = describeMetric("node_index_cache_limit_bytes", "Memory that index blocks may take now.")
 	cacheMissCounter    = describeMetric("node_index_cache_misses_total", "Reads of index blocks that a search or an edit has waited for.")
+	cacheHitCounter     = describeMetric("node_index_cache_hits_total", "Accesses to partly cached index files that needed no disk read, estimated from a sample.")
 	syncDelayGauge      = describeMetric("node_log_sync_seconds", "Longest sync of the log in the last 100 ms, finished or not.")
 	budgetGauge         = describeMetric("node_background_budget_bytes_per_second", "Bandwidth that background work may use.", "resource")
 	waitGauge           = describeMetric("node_log_wait_seconds", "Mean wait of searches, read barriers and small writes in the last 100 ms.")
@@ -199,6 +200,7 @@ func (c *stateCollector) collectNode(ctx context.Context, sink metricSink, curre
 	sink.emitGauge(unsyncedGauge, float64(c.replicas.GetUnsyncedIndexBytes()))
 	sink.emitGauge(cacheGauge, float64(load.Memory.CacheBytes))
 	sink.emitGauge(cacheLimitGauge, float64(load.Memory.CacheLimitBytes))
+	sink <- prometheus.MustNewConstMetric(cacheHitCounter, prometheus.CounterValue, float64(load.Memory.CacheHitCount))
 	sink <- prometheus.MustNewConstMetric(cacheMissCounter, prometheus.CounterValue, float64(load.Memory.CacheMissCount))
 }
 

@@ -47,6 +47,8 @@ type Config struct {
 	GetCPUs func(index int) []int
 	// RoundTripTime, if not zero, is added to every connection to a node or router, by a proxy in the calling process.
 	RoundTripTime time.Duration
+	// NodeLimits, unless zero, give each node a Process.Cgroup (Linux only).
+	NodeLimits NodeLimits
 	// NodeArguments are extra flags for every node.
 	NodeArguments []string
 	// InitArguments are extra flags for `init`.

@@ -35,6 +35,8 @@ type Process struct {
 	FaultPath      string
 	ProfileAddress string
 	MetricsAddress string
+	// Cgroup is set by Config.NodeLimits.
+	Cgroup *Cgroup
 
 	// listenAddress differs from Address if a proxy listens there.
 	listenAddress string
@@ -168,7 +170,8 @@ func (p *Process) startRun() error {
 	}
 	defer func() { _ = logFile.Close() }() // The child has its own descriptor.
 
-	command := exec.Command(p.Argv[0], p.Argv[1:]...)
+	argv := p.Cgroup.wrapCommand(p.Argv)
+	command := exec.Command(argv[0], argv[1:]...)
 	command.Env = p.environment
 	command.Stdout, command.Stderr = logFile, logFile
 	result, err := spawnCommand(command, p.cpus)

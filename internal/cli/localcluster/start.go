@@ -207,6 +207,11 @@ func (c *Cluster) defineProcesses(onExit func(*Process, error)) error {
 		node.MarkDirectory = filepath.Join(getMarkRoot(c.Directory), node.Name)
 		node.Argv = append(node.Argv, "--data-dir", node.DataDirectory, "--mark-dir", node.MarkDirectory)
 		node.Argv = append(node.Argv, c.config.NodeArguments...)
+		if c.config.NodeLimits != (NodeLimits{}) {
+			if err := c.limitNode(node); err != nil {
+				return err
+			}
+		}
 		c.Nodes = append(c.Nodes, node)
 	}
 	c.Nodes, c.SpareNodes = slices.Clip(c.Nodes[:c.Layout.NodeCount]), c.Nodes[c.Layout.NodeCount:]

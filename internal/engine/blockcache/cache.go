@@ -11,6 +11,7 @@ import (
 	"container/list"
 	"math"
 	"math/bits"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,8 @@ const (
 	maxExcessBytes = 64 << 20
 	// Preloading leaves 1/preloadHeadroomDivisor of the limit to the blocks that readers require.
 	preloadHeadroomDivisor = 8
+	// One hit in hitSampleInterval is counted, at random, so that readers rarely write to a shared cache line.
+	hitSampleInterval = 256
 )
 
 // ErrFull means that running readers hold more blocks than the limit allows.
@@ -37,6 +40,7 @@ type Cache struct {
 
 	limitBytes, residentBytes  atomic.Int64
 	missCount, missNanoseconds atomic.Int64
+	hitCount                   atomic.Int64
 
 	// evictionMutex admits one evicting goroutine at a time.
 	evictionMutex sync.Mutex
@@ -62,8 +66,17 @@ func (c *Cache) GetResidentBytes() int64 { return c.residentBytes.Load() }
 // GetMissCount returns the total number of reads for which Require has waited.
 func (c *Cache) GetMissCount() int64 { return c.missCount.Load() }
 
+// GetHitCount estimates the total number of calls of Require that have read nothing, for files that are resident only in part.
+func (c *Cache) GetHitCount() int64 { return c.hitCount.Load() }
+
 // GetMissDuration returns the total time of those waits.
 func (c *Cache) GetMissDuration() time.Duration { return time.Duration(c.missNanoseconds.Load()) }
+
+func (c *Cache) countHit() {
+	if rand.Uint32()%hitSampleInterval == 0 {
+		c.hitCount.Add(hitSampleInterval)
+	}
+}
 
 // SetLimit evicts the blocks above limitBytes, as far as no running reader may use them.
 func (c *Cache) SetLimit(limitBytes int64) {

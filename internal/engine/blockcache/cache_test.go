@@ -110,6 +110,18 @@ func TestRequireReadsEachRunOfAbsentBlocksOnce(t *testing.T) {
 	require.ErrorIs(t, f.readRange(5*pageSize, 6*pageSize), os.ErrClosed)
 }
 
+func TestHitCountEstimatesTheAccessesThatReadNothing(t *testing.T) {
+	const accessCount = 1000 * hitSampleInterval
+	cache := New()
+	f := createFile(t, cache, 2*pageSize)
+	require.NoError(t, f.readRange(0, 1))
+	require.Zero(t, cache.GetHitCount())
+	for range accessCount {
+		f.Require(f.GetContent()[:1])
+	}
+	require.InEpsilon(t, accessCount, cache.GetHitCount(), 0.3) // That is over 9 standard deviations.
+}
+
 func TestDamageNeverReachesTheContent(t *testing.T) {
 	cache := New()
 	f := createFile(t, cache, 4*pageSize)

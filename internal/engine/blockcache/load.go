@@ -36,6 +36,7 @@ func (f *File) Require(part []byte) {
 func (f *File) requireBlocks(part []byte) {
 	first, end := f.getBlockRange(part)
 	if first = f.referenced.findBit(first, end, false); first == end {
+		f.cache.countHit()
 		return
 	}
 	start := time.Now()
@@ -43,6 +44,8 @@ func (f *File) requireBlocks(part []byte) {
 	if readCount > 0 {
 		f.cache.missCount.Add(readCount)
 		f.cache.missNanoseconds.Add(int64(time.Since(start)))
+	} else {
+		f.cache.countHit()
 	}
 	if err != nil {
 		panic(&LoadError{f, f.getOffset(part), err})

@@ -34,13 +34,14 @@ type IndexCache interface {
 	GetResidentBytes() int64
 	// GetMissCount returns the total number of disk reads that the cache's readers have waited for.
 	GetMissCount() int64
+	GetHitCount() int64
 	GetMissDuration() time.Duration
 	SetLimit(limitBytes int64)
 }
 
 // MemoryState is what a Controller has measured and decided about memory.
 type MemoryState struct {
-	CacheBytes, CacheLimitBytes, CacheMissCount int64
+	CacheBytes, CacheLimitBytes, CacheMissCount, CacheHitCount int64
 	// IsExhausted means that builds must pause.
 	IsExhausted  bool
 	workerLimit  int
@@ -98,7 +99,7 @@ func (c *Controller) adjustMemory() (state MemoryState) {
 		c.memoryDomains, c.domainRefreshTime = c.findMemoryDomains(), now.Add(domainRefreshInterval)
 	}
 	state = MemoryState{CacheBytes: c.indexCache.GetResidentBytes(), CacheMissCount: c.indexCache.GetMissCount(), missDuration: c.indexCache.GetMissDuration()}
-	state.CacheLimitBytes = c.GetState().Memory.CacheLimitBytes
+	state.CacheLimitBytes, state.CacheHitCount = c.GetState().Memory.CacheLimitBytes, c.indexCache.GetHitCount()
 	divideMemory(&state, c.memoryDomains, c.coreCount)
 	c.indexCache.SetLimit(state.CacheLimitBytes)
 	return state

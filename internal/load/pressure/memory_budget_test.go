@@ -18,6 +18,7 @@ type fullCache struct {
 }
 
 func (c *fullCache) GetResidentBytes() int64        { return c.residentBytes }
+func (c *fullCache) GetHitCount() int64             { return 0 }
 func (c *fullCache) GetMissCount() int64            { return c.missCount.Add(c.missesPerSample.Load()) }
 func (c *fullCache) GetMissDuration() time.Duration { return c.missDuration }
 func (c *fullCache) SetLimit(limitBytes int64)      { c.residentBytes = limitBytes - 1<<20 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
 	"github.com/genswitch/genswitch/internal/testing/workload"
 )
@@ -37,6 +38,8 @@ type Profile struct {
 	OmitsStalls bool `json:"no_stalls,omitempty"`
 	// RoundTripTime is added to every connection of a local cluster.
 	RoundTripTime time.Duration `json:"round_trip_ns,omitempty"`
+	// NodeLimits, unless zero, run each node of a local cluster in its own cgroups.
+	NodeLimits localcluster.NodeLimits `json:"node_limits,omitzero"`
 	// QueryLatencyTarget, if not 0, replaces the target for the query p99 on one machine.
 	QueryLatencyTarget time.Duration `json:"query_p99_target_ns,omitempty"`
 	// Mix is that of the live load.
@@ -77,6 +80,10 @@ var profiles = []Profile{
 		LargestOrgPartitionCount: 2, WarmUpDuration: 5 * time.Second, ServeDuration: 4 * time.Second},
 	{Name: "wide", DocumentCount: 50_000_000, OrgCount: 40_000, HasShortDocuments: true, NodeCount: 24, RouterCount: 300, CoreCount: 24,
 		LargestOrgPartitionCount: 8, WarmUpDuration: 20 * time.Second, ServeDuration: 15 * time.Second},
+	// A node has the text for each byte of memory of one with 180 GB and 32 GiB, and about 1/24 of its requests.
+	{Name: "dense", DocumentCount: 750_000, OrgCount: 40, NodeCount: 3, RouterCount: 1, CoreCount: 6, TrafficCoreCount: 1, QueryLatencyTarget: networkQueryLatencyTarget,
+		NodeLimits:               localcluster.NodeLimits{MemoryMiB: 960},
+		LargestOrgPartitionCount: 2, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
 	// These two need an existing cluster on separate machines of 8 cores, and several generators.
 	{Name: "quarter", DocumentCount: 12_500_000, OrgCount: 550, NodeCount: 24, RouterCount: 24, CoreCount: 192, QueryLatencyTarget: networkQueryLatencyTarget,
 		LargestOrgPartitionCount: 8, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
@@ -103,6 +110,8 @@ func (p Profile) ApplyOverrides(overrides Profile) Profile {
 	p.DocumentCount = cmp.Or(overrides.DocumentCount, p.DocumentCount)
 	p.OrgCount = cmp.Or(overrides.OrgCount, p.OrgCount)
 	p.TrafficCoreCount = cmp.Or(overrides.TrafficCoreCount, p.TrafficCoreCount)
+	p.NodeLimits.MemoryMiB = cmp.Or(overrides.NodeLimits.MemoryMiB, p.NodeLimits.MemoryMiB)
+	p.NodeLimits.ReadsPerSecond, p.NodeLimits.ReadMegabytesPerSecond = overrides.NodeLimits.ReadsPerSecond, overrides.NodeLimits.ReadMegabytesPerSecond
 	p.Mix, p.OmitsStalls = overrides.Mix, overrides.OmitsStalls
 	p.NodeCount = cmp.Or(overrides.NodeCount, p.NodeCount)
 	p.RouterCount = cmp.Or(overrides.RouterCount, p.RouterCount)
@@ -213,6 +222,8 @@ func (c *Config) CheckProfile() error {
 		return errors.New("--no-stalls requires --profile uneven")
 	case p.hasOwnCores() && (c.usesExistingCluster() || runtime.GOOS != "linux"):
 		return fmt.Errorf("--profile %s needs a cluster that the benchmark starts, on Linux", strings.TrimSuffix(p.Name, modifiedSuffix))
+	case p.NodeLimits != localcluster.NodeLimits{} && c.usesExistingCluster():
+		return errors.New("--profile dense and the limits of a node need a cluster that the benchmark starts")
 	case p.IsUneven && (p.NodeCount != p.RouterCount || p.NodeCount <= slowMachineCount):
 		return fmt.Errorf("--profile uneven with %d nodes and %d routers: expected equal numbers of at least %d", p.NodeCount, p.RouterCount, slowMachineCount+1)
 	}

@@ -145,6 +145,7 @@ func (e *environment) startCluster(ctx context.Context, largestOrg string, cores
 		RouterCount:     profile.RouterCount,
 		PartitionCount:  profile.PartitionCount,
 		SplitOrgs:       map[string]int{largestOrg: profile.LargestOrgPartitionCount},
+		NodeLimits:      profile.NodeLimits,
 		NodeArguments:   e.config.NodeArguments,
 		InitArguments:   e.config.InitArguments,
 		SpareNodeCount:  e.config.spareNodeCount,

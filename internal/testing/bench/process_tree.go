@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -107,4 +108,16 @@ func (t processTable) readTreeIO(pid int) (total procfs.ProcIO, err error) {
 		total.ReadBytes, total.WriteBytes = total.ReadBytes+usage.ReadBytes, total.WriteBytes+usage.WriteBytes
 	}
 	return total, nil
+}
+
+// readDescendantReadBytes returns what the descendants of a process have read from disks, including those that have exited.
+func (t processTable) readDescendantReadBytes(pid int) (int64, error) {
+	threads, threadsErr := procfs.AllThreads(pid)
+	tree, err := t.readTreeIO(pid)
+	byteCount := int64(tree.ReadBytes)
+	for _, thread := range threads {
+		transfers, _ := thread.IO() // The reads of a thread that has exited count as a descendant's.
+		byteCount -= int64(transfers.ReadBytes)
+	}
+	return byteCount, errors.Join(threadsErr, err)
 }

@@ -77,11 +77,14 @@ type rebuildRun struct {
 
 func (r *rebuildRun) measureRebuild(ctx context.Context) (err error) {
 	traffic := r.result.Profile.getLiveTraffic()
+	stopPaging := r.startPagingRecorder(ctx)
+	defer stopPaging()
 	if err := r.measureLoad(ctx, traffic.PermissionChangesPerSecond); err != nil {
 		return err
 	}
 	r.takeNetworkDelays() // The figures leave out the bulk load.
 	err = r.measureMainJob(ctx, traffic)
+	r.result.Paging = stopPaging()
 	r.result.NetworkDelays, r.result.SlowPeriods, r.result.Tail = r.takeNetworkDelays(), r.stopStalls(), tail.BuildReport(r.workload.TakeTailTotals()...)
 	if r.result.Machines = r.machines.collectPhases(); err != nil {
 		return err

@@ -77,6 +77,8 @@ type Result struct {
 	// NetworkDelays and SlowPeriods are the measured conditions of an uneven profile.
 	NetworkDelays *delayproxy.Delays `json:"one_way_delays,omitempty"`
 	SlowPeriods   []SlowPeriod       `json:"slow_periods,omitempty"`
+	// Paging is nil without Profile.NodeLimits.
+	Paging *Paging `json:"paging,omitempty"`
 	// Tail is nil without Config.ExplainsTail.
 	Tail *tail.Report `json:"slowest_queries,omitempty"`
 	// Machines is empty for an existing cluster without Config.MonitorAddresses, and without procfs.

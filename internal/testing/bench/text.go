@@ -20,7 +20,8 @@ func (r *Result) WriteText(w io.Writer) error {
 		return err
 	}
 	sections := []string{r.formatPhases(), r.Tail.FormatTables(), r.formatSetup(), r.formatResources(),
-		formatLiveHeap(r.LiveHeapBytes, r.Profile.DocumentCount*r.ReplicaCount), formatMachines(r.Machines), formatSearchBalances(r.Machines), formatGuards(r.Guards), r.formatRates()}
+		formatLiveHeap(r.LiveHeapBytes, r.Profile.DocumentCount*r.ReplicaCount), formatMachines(r.Machines), formatSearchBalances(r.Machines),
+		r.Paging.formatTables(r.ReplicaCount), formatGuards(r.Guards), r.formatRates()}
 	sections = slices.DeleteFunc(sections, func(section string) bool { return section == "" })
 	return writeTables(w, "\n"+strings.Join(sections, "\n"))
 }
@@ -83,6 +84,9 @@ func (r *Result) formatSetup() string {
 		fmt.Sprintf("Load\t%s in %s: %.1f MB/s, then %s until the cluster was idle\n",
 			formatMegabytes(r.Load.TextBytes), formatDuration(r.Load.Duration), r.Load.MegabytesPerSecond, formatDuration(r.Load.SettleDuration)) +
 		r.Job.formatRows()
+	if limits := p.NodeLimits; r.Paging != nil {
+		text += fmt.Sprintf("Limits of a node\t%d MiB, %d reads and %d MB a second (0 is no limit)\n", limits.MemoryMiB, limits.ReadsPerSecond, limits.ReadMegabytesPerSecond)
+	}
 	if r.Restart != nil {
 		text += fmt.Sprintf("Restart\thealthy %s after the kill, both generations current after %s\n", formatDuration(r.Restart.Healthy), formatDuration(r.Restart.Current))
 	}
