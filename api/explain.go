@@ -32,6 +32,16 @@ type Explanation struct {
 	ChunkCount int              `json:"chunk_count"`
 	ChunkStart int              `json:"chunk_start"`
 	ChunkEnd   int              `json:"chunk_end"`
+	// Fields has the words and phrases of the query that the attributes in the scheme's "fields" contain.
+	Fields []FieldMatch `json:"fields,omitempty"`
+}
+
+// FieldMatch is the contribution of one word or phrase in one attribute. Score includes Boost, and is 0 for an excluded one.
+type FieldMatch struct {
+	Field string   `json:"field"`
+	Terms []string `json:"terms"`
+	Boost float64  `json:"boost"`
+	Score float64  `json:"score"`
 }
 
 // FieldExplanation is the contribution of the title or of the best chunk.

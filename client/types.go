@@ -39,6 +39,7 @@ type (
 	ExplainRequest          = api.ExplainRequest
 	Explanation             = api.Explanation
 	FieldExplanation        = api.FieldExplanation
+	FieldMatch              = api.FieldMatch
 	Generation              = api.Generation
 	GenerationSummary       = api.GenerationSummary
 	GroupList               = api.GroupList

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -53,6 +54,10 @@ func newExplainCommand() *cobra.Command {
 
 func formatExplanation(e *client.Explanation) table {
 	verdict := fmt.Sprintf("scores %.4f = %.4f (title) + %.4f (best chunk)", e.Score, e.Title.Score, e.Chunk.Score)
+	fieldRows, fieldScore := formatFieldMatches(e.Fields)
+	if len(e.Fields) > 0 {
+		verdict += fmt.Sprintf(" + %.4f (fields)", fieldScore)
+	}
 	if e.MatchesID {
 		verdict = fmt.Sprintf("scores %.4f, above every other hit, since the query is its ID", e.Score)
 	} else if e.Factor > 0 && e.Factor < 0.99995 {
@@ -65,7 +70,19 @@ func formatExplanation(e *client.Explanation) table {
 		rows = append(rows, []string{"The statistics may lack recent writes."})
 	}
 	chunkHeading := fmt.Sprintf("Chunk %d of %d, bytes %d to %d", min(e.ChunkIndex+1, e.ChunkCount), e.ChunkCount, e.ChunkStart, e.ChunkEnd)
-	return slices.Concat(rows, formatField(fmt.Sprintf("Title, boost %g", e.Title.Boost), e.Title), formatField(chunkHeading, e.Chunk))
+	return slices.Concat(rows, formatField(fmt.Sprintf("Title, boost %g", e.Title.Boost), e.Title), formatField(chunkHeading, e.Chunk), fieldRows)
+}
+
+// formatFieldMatches also returns the sum of the scores.
+func formatFieldMatches(matches []client.FieldMatch) (rows table, sum float64) {
+	if len(matches) > 0 {
+		rows = table{nil, {"Fields"}, {"  FIELD", "TERMS", "BOOST", "SCORE"}}
+	}
+	for _, match := range matches {
+		rows = append(rows, []string{"  " + formatCell(match.Field), formatCell(strings.Join(match.Terms, " ")), fmt.Sprint(match.Boost), fmt.Sprintf("%.4f", match.Score)})
+		sum += match.Score
+	}
+	return rows, sum
 }
 
 func formatField(heading string, field client.FieldExplanation) table {

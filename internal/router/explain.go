@@ -5,6 +5,7 @@ import (
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/engine/fieldindex"
 	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -26,6 +27,13 @@ func formatFieldExplanation(field search.FieldExplanation) api.FieldExplanation 
 	}
 	for _, term := range field.Terms {
 		formatted.Terms = append(formatted.Terms, api.TermExplanation(term))
+	}
+	return formatted
+}
+
+func formatFieldMatches(matches []search.FieldMatch) (formatted []api.FieldMatch) {
+	for _, match := range matches {
+		formatted = append(formatted, api.FieldMatch(match))
 	}
 	return formatted
 }
@@ -62,11 +70,16 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 	if err != nil {
 		return response{}, err
 	}
-	conditions, err := parsed.ParseFilter(nil, now)
+	fields := fieldindex.NewDocumentMatcher(parsed, getValue(put.Attributes))
+	conditions, err := parsed.ParseFilter(nil, now, fields.NewValueFinder(ctx))
 	if err != nil {
 		return response{}, err
 	}
-	explanation, err := search.Explain(ctx, parsed.Plan, text, recency, search.DecodeStatistics(reply.Statistics))
+	overlay, err := fields.FindMatches(ctx, parsed.Plan)
+	if err != nil {
+		return response{}, err
+	}
+	explanation, err := search.Explain(ctx, parsed.Plan, text, recency, overlay, search.DecodeStatistics(reply.Statistics))
 	if err != nil {
 		return response{}, err
 	}
@@ -78,6 +91,6 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 		Matches: explanation.Matches, Score: explanation.Score, Factor: explanation.Factor, MatchesID: explanation.MatchesID,
 		Title: formatFieldExplanation(explanation.Title), Chunk: formatFieldExplanation(explanation.Chunk),
 		ChunkIndex: explanation.ChunkIndex, ChunkCount: explanation.ChunkCount,
-		ChunkStart: int(explanation.ChunkStart), ChunkEnd: int(explanation.ChunkEnd),
+		ChunkStart: int(explanation.ChunkStart), ChunkEnd: int(explanation.ChunkEnd), Fields: formatFieldMatches(explanation.Fields),
 	}}, nil
 }

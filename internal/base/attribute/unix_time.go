@@ -21,9 +21,7 @@ func GetUnixTime(value []byte) float64 {
 
 // FindUnixTime is GetUnixTime for the named one of encoded attributes.
 func FindUnixTime(encoded []byte, name string) float64 {
-	_, rest := cutField(SelectNames(encoded, []string{name}))
-	value, _ := cutField(rest)
-	return GetUnixTime(value)
+	return GetUnixTime(FindValue(encoded, name))
 }
 
 func convertToUnixTime(scalar []byte) float64 {

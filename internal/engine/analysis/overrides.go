@@ -37,9 +37,10 @@ type overrideJSON struct {
 	Analyzer *analyzerJSON `json:"analyzer"`
 	Chunker  *chunkerJSON  `json:"chunker"`
 	Scorer   *scorerJSON   `json:"scorer"`
+	Fields   fieldsJSON    `json:"fields,omitzero"`
 }
 
-// ResolveOrg returns the scheme whose analyzer, chunker and scorer apply to org.
+// ResolveOrg returns the scheme whose analyzer, chunker, scorer and fields apply to org.
 func (s *Scheme) ResolveOrg(org string) *Scheme {
 	for _, override := range s.Overrides {
 		if _, found := slices.BinarySearch(override.Orgs, org); found {
@@ -61,8 +62,8 @@ func parseOverrides(base schemeJSON) (overrides []Override, _ error) {
 	indexesByOrg, orgListBytes := map[string]int{}, 0
 	for i, wire := range base.Overrides {
 		field := fmt.Sprintf("scheme.overrides[%d]", i)
-		if len(wire.Orgs) == 0 || wire.Analyzer == nil && wire.Chunker == nil && wire.Scorer == nil {
-			return nil, fmt.Errorf("%s requires orgs, and an analyzer, a chunker or a scorer", field)
+		if len(wire.Orgs) == 0 || wire.Analyzer == nil && wire.Chunker == nil && wire.Scorer == nil && wire.Fields == nil {
+			return nil, fmt.Errorf("%s requires orgs, and an analyzer, a chunker, a scorer or fields", field)
 		}
 		orgs := slices.Compact(slices.Sorted(slices.Values(wire.Orgs)))
 		encodedOrgs, _ := json.Marshal(orgs) // The names are from valid JSON.
@@ -78,7 +79,11 @@ func parseOverrides(base schemeJSON) (overrides []Override, _ error) {
 			}
 			indexesByOrg[org] = i
 		}
+		if wire.Fields == nil {
+			wire.Fields = base.Fields
+		}
 		scheme, err := parseSections(schemeJSON{
+			Fields:   wire.Fields,
 			Analyzer: getOrDefault(wire.Analyzer, base.Analyzer), Chunker: cmp.Or(wire.Chunker, base.Chunker), Scorer: cmp.Or(wire.Scorer, base.Scorer),
 		})
 		if err != nil {
@@ -90,10 +95,10 @@ func parseOverrides(base schemeJSON) (overrides []Override, _ error) {
 	return overrides, nil
 }
 
-func encodeOverrides(overrides []Override) (encoded []overrideJSON) {
-	for _, override := range overrides {
+func (s *Scheme) encodeOverrides() (encoded []overrideJSON) {
+	for _, override := range s.Overrides {
 		wire := override.Scheme.encodeSections()
-		encoded = append(encoded, overrideJSON{override.Orgs, &wire.Analyzer, wire.Chunker, wire.Scorer})
+		encoded = append(encoded, overrideJSON{override.Orgs, &wire.Analyzer, wire.Chunker, wire.Scorer, formatFields(override.Scheme.Fields, s.Fields)})
 	}
 	return encoded
 }

@@ -52,6 +52,8 @@ type Scheme struct {
 	Analyzer AnalyzerConfig `json:"analyzer"`
 	Chunker  ChunkerConfig  `json:"chunker"`
 	Scorer   ScorerConfig   `json:"scorer"`
+	// Fields are sorted by name. No segment depends on them.
+	Fields []AttributeField `json:"-"`
 	// Overrides replace the sections above for their organizations. Only ResolveOrg and EncodeJSON consider them.
 	Overrides []Override `json:"-"`
 }
@@ -85,6 +87,7 @@ type schemeJSON struct {
 	Analyzer  analyzerJSON   `json:"analyzer"`
 	Chunker   *chunkerJSON   `json:"chunker"`
 	Scorer    *scorerJSON    `json:"scorer"`
+	Fields    fieldsJSON     `json:"fields,omitzero"`
 	Overrides []overrideJSON `json:"overrides,omitempty"`
 }
 
@@ -137,14 +140,18 @@ func parseSections(wire schemeJSON) (*Scheme, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Scheme{Analyzer: analyzer, Chunker: chunker, Scorer: scorer}, nil
+	fields, err := parseFields(wire.Fields)
+	if err != nil {
+		return nil, err
+	}
+	return &Scheme{Analyzer: analyzer, Chunker: chunker, Scorer: scorer, Fields: fields}, nil
 }
 
 // EncodeJSON returns the canonical form of s, with every default spelled out: equal schemes have equal bytes.
 func (s *Scheme) EncodeJSON() []byte {
 	wire := s.encodeSections()
-	wire.Overrides = encodeOverrides(s.Overrides)
-	data, err := json.Marshal(wire)
+	wire.Fields, wire.Overrides = formatFields(s.Fields, nil), s.encodeOverrides()
+	data, err := json.Marshal(wire, json.Deterministic(true))
 	if err != nil {
 		panic(fmt.Sprintf("scheme %+v is not encodable: %v", *s, err))
 	}

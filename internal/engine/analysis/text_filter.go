@@ -25,9 +25,9 @@ func (c AnalyzerConfig) getTextFilters() (chain []textFilter) {
 	return chain
 }
 
-// NeedsVersion3 reports whether s or an override has a filter that a node may not know before cluster version 3.
+// NeedsVersion3 reports whether s or an override has fields or a filter that a node may not know before cluster version 3.
 func (s *Scheme) NeedsVersion3() bool {
-	return slices.ContainsFunc(s.Analyzer.Filters, func(name string) bool {
+	return len(s.Fields) > 0 || slices.ContainsFunc(s.Analyzer.Filters, func(name string) bool {
 		return name == filterJoinLines || name == filterStripANSI || name == filterStripRuby
 	}) || slices.ContainsFunc(s.Overrides, func(o Override) bool { return o.Scheme.NeedsVersion3() })
 }

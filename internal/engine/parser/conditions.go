@@ -38,8 +38,8 @@ var (
 type attributeCondition struct {
 	name, value string
 	// operator is a key of boundNames, or empty for equality.
-	operator string
-	isQuoted bool
+	operator           string
+	isQuoted, isPrefix bool
 }
 
 // MayHaveCondition returns false only if no attribute can change the meaning of the query of request.
@@ -87,6 +87,7 @@ func (i *queryItem) setCondition(condition attributeCondition) {
 	if condition.value, condition.isQuoted = i.text, i.isQuoted; !i.isQuoted {
 		condition.value = cmp.Or(strings.TrimRight(i.text, valueSeparators), i.text, "*")
 	}
+	condition.isPrefix = i.text != "" && (i.isPrefix || !i.isQuoted && strings.HasSuffix(condition.value, "*"))
 	i.condition, i.text, i.isPrefix = &condition, "", false
 }
 
@@ -211,7 +212,9 @@ func (q *Query) extractConditions(e *expression) *expression {
 		if leaf.item.condition == nil {
 			hasText = true
 		} else {
-			condition = leaf.item.condition
+			if condition = leaf.item.condition; condition.isPrefix && condition.operator == "" && q.HasField(condition.name) {
+				condition.value = strings.TrimRight(condition.value, "*") + "*"
+			}
 		}
 	})
 	switch {
@@ -237,15 +240,16 @@ func (q *Query) extractConditions(e *expression) *expression {
 
 // ParseFilter returns a filter that requires both filterJSON, which is valid or empty, and the conditions of q. Each has the limits
 // of a filter to itself. The result is nil if there is neither. It returns an *apierror.Error if q has no meaning.
-func (q *Query) ParseFilter(filterJSON []byte, now time.Time) (*attribute.Filter, error) {
-	filter, err := q.joinFilter(filterJSON, now)
+// findValues extends the conditions of q on fields, and may be nil if it has no fields.
+func (q *Query) ParseFilter(filterJSON []byte, now time.Time, findValues attribute.ValueFinder) (*attribute.Filter, error) {
+	filter, err := q.joinFilter(filterJSON, now, findValues)
 	if q.isVersion2 {
 		filter.UseVersion2Bounds()
 	}
 	return filter, err
 }
 
-func (q *Query) joinFilter(filterJSON []byte, now time.Time) (*attribute.Filter, error) {
+func (q *Query) joinFilter(filterJSON []byte, now time.Time, findValues attribute.ValueFinder) (*attribute.Filter, error) {
 	filter, err := attribute.ParseFilter(filterJSON, now)
 	if err := cmp.Or(q.Err, err); err != nil || len(q.conditions) == 0 {
 		return filter, err
@@ -258,5 +262,8 @@ func (q *Query) joinFilter(filterJSON []byte, now time.Time) (*attribute.Filter,
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidRequest, "query has an invalid condition: %s", strings.TrimPrefix(apierror.Convert(err).Detail, "filter."))
 	}
-	return attribute.JoinFilters(conditions, filter), nil
+	if len(q.Fields) > 0 {
+		err = conditions.AddEqualValues(findValues)
+	}
+	return attribute.JoinFilters(conditions, filter), err
 }

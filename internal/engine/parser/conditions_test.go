@@ -25,7 +25,7 @@ func parseAtVersion(t *testing.T, text string, queryVersion uint32) *Query {
 
 // listMatchingValues returns those values of the attribute v that pass the conditions of text and filterJSON.
 func listMatchingValues(t *testing.T, text, filterJSON string, queryVersion uint32) (string, error) {
-	filter, err := parseAtVersion(t, text, queryVersion).ParseFilter([]byte(filterJSON), time.Date(2022, 1, 2, 0, 0, 0, 0, time.UTC))
+	filter, err := parseAtVersion(t, text, queryVersion).ParseFilter([]byte(filterJSON), time.Date(2022, 1, 2, 0, 0, 0, 0, time.UTC), nil)
 	if err != nil {
 		return "", err
 	}

@@ -36,7 +36,11 @@ func (q *Query) compileText(isPlain, matchAny bool) {
 		x.getRecorded().RecencyTime = x.environment.RecencyTime
 		q.RecencyTime = cmp.Or(x.fixed, x.recorded).RecencyTime
 	}
-	items := splitQuery(q.text, isPlain, &q.expander)
+	q.selectFields()
+	q.compileItems(splitQuery(q.text, isPlain, &q.expander), matchAny)
+}
+
+func (q *Query) compileItems(items []queryItem, matchAny bool) {
 	idText := q.removeConditions(items)
 	if corrections := q.expander.fixed.GetCorrections(); len(corrections) > 0 {
 		items = substituteSuggestions(items, corrections)
@@ -81,7 +85,9 @@ func (q *Query) addLeaves(root *expression) {
 			q.forbidInnerParts(&leaf.alternatives[i])
 		}
 	})
-	q.addBoosts(root)
+	if q.addBoosts(root); len(q.Fields) > 0 {
+		q.addOverlaySequences(root)
+	}
 	if len(q.Prefixes) > 0 {
 		q.CompletionTerm = q.AddTerm("")
 	}

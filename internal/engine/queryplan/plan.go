@@ -47,6 +47,10 @@ type Plan struct {
 	RequiresPrefix bool
 
 	Highlights Highlights
+
+	// Fields are those of Scheme that the request may read. Without any, OverlaySequences is empty.
+	Fields           []analysis.AttributeField
+	OverlaySequences []OverlaySequence
 }
 
 // Term is a distinct term of a query.

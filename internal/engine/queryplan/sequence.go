@@ -24,6 +24,15 @@ type Sequence struct {
 	MarkedPrefix *Prefix
 	// RepeatedNumber is from 1 to Plan.RepeatedCount for a prefix or a phrase that the clauses repeat often, and otherwise 0.
 	RepeatedNumber int
+	// OverlayNumber is 1 plus its index in Plan.OverlaySequences, or 0.
+	OverlayNumber int
+}
+
+// OverlaySequence is a distinct sequence of a query that text outside a document's segment can match too.
+type OverlaySequence struct {
+	Sequence
+	// IsScored is false if the query has it only in exclusions.
+	IsScored bool
 }
 
 // Token is a complete token of a Sequence.

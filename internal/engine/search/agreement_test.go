@@ -106,7 +106,7 @@ func TestConditionsAcceptTheirDocuments(t *testing.T) {
 	} {
 		query := parser.ParseRequest(getPreset(t, "english"), newRequest(text, false, false), parser.Environment{Attributes: attributeNames{"state", "tags", "due", "start", "n"}})
 		for filterJSON, isAccepted := range map[string]bool{"": true, largestFilter: true, `{"n":1}`: false} {
-			filter, err := query.ParseFilter([]byte(filterJSON), time.Time{})
+			filter, err := query.ParseFilter([]byte(filterJSON), time.Time{}, nil)
 			require.NoError(t, err, text)
 			assert.Equal(t, expected && isAccepted, filter.MatchesEncoded(encoded), "query=%.40q, filter=%.20s", text, filterJSON)
 		}

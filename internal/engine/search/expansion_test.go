@@ -185,7 +185,7 @@ func mustBuildPassages(t *testing.T, query *parser.Query, statistics Statistics,
 // checkPassages requires the first passage to be the chunk that Explain finds best.
 func checkPassages(t *testing.T, query *parser.Query, statistics Statistics, body string) {
 	t.Helper()
-	explanation, err := Explain(t.Context(), query.Plan, segment.Document{Body: []byte(body)}, 0, statistics)
+	explanation, err := Explain(t.Context(), query.Plan, segment.Document{Body: []byte(body)}, 0, nil, statistics)
 	require.NoError(t, err)
 	for i, passage := range mustBuildPassages(t, query, statistics, body, document.Undeclared) {
 		if require.Equal(t, body[passage.Start:passage.End], passage.Text); i == 0 && query.ScoredPrefixCount == 0 {

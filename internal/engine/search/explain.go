@@ -18,7 +18,7 @@ const bytesPerExplainedOccurrence, bytesPerExplainedTerm, maxExplainedBytes = 48
 var errTooManyMatches = errors.New("the matches in one text exceed maxExplainedBytes")
 
 // Explanation takes the score of one document apart. If Matches, Score is Factor times the sum of
-// Title.Score and Chunk.Score.
+// Title.Score, Chunk.Score and the scores of Fields.
 type Explanation struct {
 	// Matches means that the query finds the document. Otherwise Score is 0, and the fields show
 	// which terms are missing.
@@ -30,6 +30,31 @@ type Explanation struct {
 	// Chunk describes the best of ChunkCount chunks, which is the bytes ChunkStart to ChunkEnd of the body.
 	ChunkIndex, ChunkCount int
 	ChunkStart, ChunkEnd   uint32
+	Fields                 []FieldMatch
+}
+
+// FieldMatch is the contribution of a word or a phrase that an attribute contains.
+type FieldMatch struct {
+	Field string
+	// Terms ends with the prefix and a '*', if there is one.
+	Terms        []string
+	Boost, Score float64
+}
+
+// addFields sets e.Fields, and returns the sum of their scores.
+func (e *Explanation) addFields(q *queryplan.Plan, matches []OverlayMatch, statistics *Statistics) (sum float64) {
+	for _, match := range matches {
+		sequence, field := &q.OverlaySequences[match.SequenceIndex], q.Fields[match.FieldIndex]
+		part := FieldMatch{Field: field.Name, Boost: field.Boost, Score: weighOverlayMatch(q, statistics, match.SequenceIndex, match.FieldIndex)}
+		for term := range sequence.ListTerms {
+			part.Terms = append(part.Terms, string(q.Terms[term].Text))
+		}
+		if sequence.HasPrefix() {
+			part.Terms = append(part.Terms, q.Prefixes[sequence.Prefix].Text+"*")
+		}
+		e.Fields, sum = append(e.Fields, part), sum+part.Score
+	}
+	return sum
 }
 
 // FieldExplanation is the contribution of a title or a chunk.
@@ -78,8 +103,9 @@ type TermExplanation struct {
 }
 
 // Explain scores one document under statistics. Matches and Score come from the same code as a
-// search, on an index of that document alone, which for a long text may have only the terms that q may read. The parts are counted from its tokens. recency is as for Lookup.GetTime.
-func Explain(ctx context.Context, q *queryplan.Plan, text segment.Document, recency float64, statistics Statistics) (*Explanation, error) {
+// search, on an index of that document alone, which for a long text may have only the terms that q may read. The parts are counted from its tokens. recency is as for Lookup.GetTime,
+// and overlay as for Lookup.SetOverlay, with the ordinal 0.
+func Explain(ctx context.Context, q *queryplan.Plan, text segment.Document, recency float64, overlay []OverlayMatch, statistics Statistics) (*Explanation, error) {
 	if q.Err != nil {
 		return nil, q.Err
 	}
@@ -95,6 +121,9 @@ func Explain(ctx context.Context, q *queryplan.Plan, text segment.Document, rece
 	index.Add(source, []Ordinal{0})
 	lookup := index.GetView().NewLookup(q)
 	lookup.GetTime = func(Ordinal) float64 { return recency }
+	if err := lookup.SetOverlay(overlay, &statistics); err != nil {
+		return nil, err
+	}
 	hits, err := lookup.Search(ctx, Options{Statistics: statistics, Limit: 1})
 	if err != nil {
 		return nil, err
@@ -107,8 +136,9 @@ func Explain(ctx context.Context, q *queryplan.Plan, text segment.Document, rece
 		weight.title.factor, weight.chunk.factor = q.PrefixWeights[i]*weight.title.factor, q.PrefixWeights[i]
 		result.addPrefix(prefix, source, &weight)
 	}
+	fieldScore := result.addFields(q, overlay, &statistics)
 	if result.Factor = 1; result.Score > 0 && scorer.Boosts != (analysis.Boosts{}) {
-		result.Factor = min(result.Score/(result.Title.Score+result.Chunk.Score), 1)
+		result.Factor = min(result.Score/(result.Title.Score+result.Chunk.Score+fieldScore), 1)
 	}
 	if result.MatchesID = text.ID != "" && text.ID == q.DocumentID; result.MatchesID {
 		result.Matches, result.Score = true, ComputeIDScore(q, &statistics)

@@ -40,7 +40,7 @@ func TestExplanationSumsToScoreOfSearch(t *testing.T) {
 				scores[hit.ID] = hit.Score
 			}
 			for _, document := range documents {
-				explanation, err := Explain(t.Context(), query.Plan, segment.Document{Title: []byte(document.Title), Body: []byte(document.Body)}, 0, statistics)
+				explanation, err := Explain(t.Context(), query.Plan, segment.Document{Title: []byte(document.Title), Body: []byte(document.Body)}, 0, nil, statistics)
 				require.NoError(t, err)
 				sum := 0.0
 				for _, term := range append(explanation.Title.Terms, explanation.Chunk.Terms...) {
@@ -86,7 +86,7 @@ func TestExplanationOfALongTextHasTheScoreOfSearch(t *testing.T) {
 		query := parser.ParseQuery(scheme, queryText, false)
 		statistics, err := view.NewLookup(query.Plan).CollectStatistics()
 		require.NoError(t, err)
-		explanation, err := Explain(t.Context(), query.Plan, segment.Document{Title: []byte(text.Title), Body: []byte(text.Body)}, 0, statistics)
+		explanation, err := Explain(t.Context(), query.Plan, segment.Document{Title: []byte(text.Title), Body: []byte(text.Body)}, 0, nil, statistics)
 		require.NoError(t, err)
 		scores := mapScores(searchView(t, view, query, Options{Limit: 1}))
 		require.Equal(t, len(scores) > 0, explanation.Matches, queryText)
@@ -109,7 +109,7 @@ func TestExplanationIndexesOnlyTheQuerysTermsOfALongText(t *testing.T) {
 		return after.TotalAlloc - before.TotalAlloc
 	}
 	explainBytes := measureAllocation(func() {
-		_, err = Explain(t.Context(), query.Plan, segment.Document{Body: body}, 0, statistics)
+		_, err = Explain(t.Context(), query.Plan, segment.Document{Body: body}, 0, nil, statistics)
 	})
 	require.NoError(t, err)
 	require.Less(t, explainBytes, measureAllocation(func() { buildIndex(scheme, reference.Document{Body: string(body)}) }))
@@ -121,7 +121,7 @@ func TestExplanationOfMillionsOfMatchesIsNotRefused(t *testing.T) {
 	query := parser.ParseQuery(scheme, "a", false)
 	statistics, err := buildIndex(scheme).GetView().NewLookup(query.Plan).CollectStatistics()
 	require.NoError(t, err)
-	explanation, err := Explain(t.Context(), query.Plan, segment.Document{Body: bytes.Repeat([]byte("a "), matchCount)}, 0, statistics)
+	explanation, err := Explain(t.Context(), query.Plan, segment.Document{Body: bytes.Repeat([]byte("a "), matchCount)}, 0, nil, statistics)
 	require.NoError(t, err)
 	require.True(t, explanation.Matches)
 	require.EqualValues(t, matchCount, explanation.Chunk.Terms[0].Frequency)

@@ -200,14 +200,14 @@ func TestConditionsBecomeAFilter(t *testing.T) {
 	} {
 		request := &pb.SearchRequest{Query: test.query, AttributeScope: []string{"status", "created", "priority", "error"}}
 		found, query := searchBodies(t, getPreset(t, "english"), request, environment, "vpn", "error: timeout")
-		filter, err := query.ParseFilter(nil, time.Time{}.AddDate(2000, 0, 0))
+		filter, err := query.ParseFilter(nil, time.Time{}.AddDate(2000, 0, 0), nil)
 		require.NoError(t, err)
 		expectedFilter, err := attribute.ParseFilter([]byte(test.filter), time.Time{}.AddDate(2000, 0, 0))
 		require.NoError(t, err)
 		assert.Equal(t, expectedFilter, filter, test.query)
 		assert.Equal(t, test.expected, found, test.query)
 	}
-	_, err := parser.ParseRequest(getPreset(t, "english"), &pb.SearchRequest{Query: "vpn OR status:open"}, environment).ParseFilter(nil, time.Time{})
+	_, err := parser.ParseRequest(getPreset(t, "english"), &pb.SearchRequest{Query: "vpn OR status:open"}, environment).ParseFilter(nil, time.Time{}, nil)
 	require.ErrorContains(t, err, `"status"`)
 }
 

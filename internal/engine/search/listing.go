@@ -16,7 +16,7 @@ func (l *Lookup) FindMatches(ctx context.Context, options Options, acceptsEach b
 	matches := documentSet(ordinals.Words())
 	matches.ResetEmpty(len(l.view.locations))
 	ordinals.SetBitsetFrom(matches)
-	return l.runSearcher(ctx, &options, func(s *searcher) error {
+	err := l.runSearcher(ctx, &options, func(s *searcher) error {
 		if pinned := s.collector.pinned; pinned.source != nil {
 			matches.AddBit(uint32(options.Pinned.Ordinal))
 		}
@@ -30,6 +30,10 @@ func (l *Lookup) FindMatches(ctx context.Context, options Options, acceptsEach b
 			})
 		})
 	})
+	if err != nil || l.overlay == nil {
+		return err
+	}
+	return l.replaceOverlayMatches(ctx, options, acceptsEach, ordinals)
 }
 
 // addOrdinals adds the ordinal of each of documents to ordinals.

@@ -23,6 +23,8 @@ type Lookup struct {
 	// postings has an element for each term in each of the segments that are being searched, which start at firstSource.
 	postings    []segment.Postings
 	firstSource int
+	// overlay is nil unless SetOverlay has had a match. appliedOverlay equals it during runRelaxed.
+	overlay, appliedOverlay *overlay
 }
 
 // EstimateLookupBytes returns the memory that searching v for q takes for its pairs of a term and a segment, and its repeated sequences.

@@ -166,6 +166,9 @@ func (s *matcher) applyMinWordCount() error {
 func (s *matcher) findUnmatched(c *queryplan.Clause) error {
 	m := &s.matches
 	m.unmatched.CopyFrom(m.documents)
+	for i := 0; s.lookup.appliedOverlay != nil && i < len(c.Alternatives); i++ {
+		s.lookup.Work += s.lookup.appliedOverlay.removeMatched(s.sourceIndex, &c.Alternatives[i], m.unmatched)
+	}
 	for i := 0; i < len(c.Alternatives) && !m.unmatched.IsEmpty(); i++ {
 		removeMatched := s.removeMatched
 		if c.Alternatives[i].RepeatedNumber > 0 {

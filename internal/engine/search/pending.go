@@ -190,11 +190,17 @@ func (s *ranker) evaluateBatch(batch []pendingDocument, isChecked bool) error {
 	return s.lookup.PassCheckpoint()
 }
 
-// setPrefixScores starts the scores of a new batch with s.prefixes.sums.
+// setPrefixScores starts the scores of a new batch with s.prefixes.sums, and those of the overlay.
 func (s *ranker) setPrefixScores() {
 	if s.query.ScoredPrefixCount > 0 {
 		for _, next := range s.evaluator.remaining {
 			next.prefixes = s.prefixes.sums.getScore(next.document)
+			next.score = next.prefixes.score
+		}
+	}
+	if o := s.lookup.appliedOverlay; o != nil {
+		for _, next := range s.evaluator.remaining {
+			next.prefixes.score += o.segments[next.sourceIndex].getScore(next.document)
 			next.score = next.prefixes.score
 		}
 	}

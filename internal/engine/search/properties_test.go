@@ -123,7 +123,7 @@ func TestScoreWithoutBoostsIsTheSumOfItsExplanation(t *testing.T) {
 			require.NoError(c.t, err)
 			for _, hit := range hits[:min(len(hits), 1)] {
 				text := c.documents[hit.Ordinal]
-				explanation, err := Explain(c.t.Context(), query.Plan, segment.Document{Title: []byte(text.Title), Body: []byte(text.Body)}, 0, statistics)
+				explanation, err := Explain(c.t.Context(), query.Plan, segment.Document{Title: []byte(text.Title), Body: []byte(text.Body)}, 0, nil, statistics)
 				require.NoError(c.t, err)
 				require.InDelta(c.t, hit.Score, explanation.Title.Score+explanation.Chunk.Score, 1e-12, "%v", request)
 			}
@@ -185,9 +185,9 @@ func TestConditionChangesNoHitOrScoreOfTheWords(t *testing.T) {
 				other.Query = strings.Join(words, " ")
 			}
 			c.requireEqualScores(request, other)
-			expected, err := parser.ParseRequest(c.scheme, newRequest(condition, false, false), c.environment).ParseFilter(nil, time.Time{})
+			expected, err := parser.ParseRequest(c.scheme, newRequest(condition, false, false), c.environment).ParseFilter(nil, time.Time{}, nil)
 			require.NoError(c.t, err)
-			actual, err := parser.ParseRequest(c.scheme, other, c.environment).ParseFilter(nil, time.Time{})
+			actual, err := parser.ParseRequest(c.scheme, other, c.environment).ParseFilter(nil, time.Time{}, nil)
 			require.NoError(c.t, err)
 			require.Equal(c.t, expected, actual, "%v", other)
 		}

@@ -73,6 +73,9 @@ func (l *Lookup) countTerms(selectFrequencies func(termCounts) segment.TermCount
 
 // CanMatch returns false only if no document matches q among those that statistics count.
 func CanMatch(q *queryplan.Plan, statistics Statistics) bool {
+	if len(q.OverlaySequences) > 0 {
+		return true // Statistics omit fields.
+	}
 	hasAnyTerm := q.MatchesUnscored || q.ScoredPrefixCount > 0
 	for i, term := range q.Terms[:q.ScoredCount] {
 		isPresent := statistics.TitleFrequencies[i]+statistics.ChunkFrequencies[i] > 0

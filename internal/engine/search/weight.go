@@ -133,6 +133,11 @@ func ComputeIDScore(q *queryplan.Plan, statistics *Statistics) float64 {
 		weight := weighTerm(q, term, statistics)
 		score += weight.title.factor + weight.chunk.factor
 	}
+	for sequence := range q.OverlaySequences {
+		for field := range q.Fields {
+			score += weighOverlayMatch(q, statistics, sequence, field)
+		}
+	}
 	return score
 }
 

@@ -180,7 +180,7 @@ func addGeneration(configuration *pb.Configuration, generation *pb.Generation, i
 		return existing.Id, nil
 	}
 	if scheme, err := analysis.ParseScheme(generation.Scheme); err == nil && version.GetVersion(configuration) < version.Version3 && scheme.NeedsVersion3() {
-		return 0, apierror.New(apierror.UpgradeBlocked, "the filters join_lines, strip_ansi and strip_ruby, which the presets have, need cluster version 3: "+
+		return 0, apierror.New(apierror.UpgradeBlocked, "fields and the filters join_lines, strip_ansi and strip_ruby, which the presets have, need cluster version 3: "+
 			"run genswitch upgrade finalize, or omit them from the scheme of generation %q", generation.Name)
 	}
 	if err := planGeneration(generation, configuration, isFull); err != nil {

@@ -34,6 +34,8 @@ func TestRecoveredMapAdoptsTheVersionOfAPartition(t *testing.T) {
 func TestNewFiltersNeedVersion3(t *testing.T) {
 	for _, scheme := range []string{
 		`{"analyzer": {"tokenizer": "words", "filters": ["strip_ansi"]}}`,
+		`{"analyzer": {"tokenizer": "words"}, "fields": {"requester": {}}}`,
+		`{"analyzer": {"tokenizer": "words"}, "overrides": [{"orgs": ["a"], "fields": {"requester": {}}}]}`,
 		`{"analyzer": {"tokenizer": "words"}, "overrides": [{"orgs": ["a"], "analyzer": {"tokenizer": "words", "filters": ["join_lines"]}}]}`,
 	} {
 		for clusterVersion, isRefused := range map[uint32]bool{2: true, 3: false} {

@@ -182,7 +182,8 @@ func (d *analyzedDocument) matchesNode(n node, matchAny bool) bool {
 		return n.isNegated != d.matchesList(n.children, matchAny, 1)
 	default:
 		return n.isNegated != slices.ContainsFunc(n.sequences, func(s sequence) bool {
-			return len(d.titlePositions.findStarts(s.Sequence)) > 0 || !s.isTitleOnly && len(d.bodyPositions.findStarts(s.Sequence)) > 0
+			return len(d.titlePositions.findStarts(s.Sequence)) > 0 || !s.isTitleOnly && len(d.bodyPositions.findStarts(s.Sequence)) > 0 ||
+				slices.ContainsFunc(d.fields, func(field analyzedField) bool { return field.containsSequence(s) })
 		})
 	}
 }

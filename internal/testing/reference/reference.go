@@ -15,7 +15,11 @@ import (
 )
 
 // Document is the current text of a document.
-type Document struct{ ID, Title, Body string }
+type Document struct {
+	ID, Title, Body string
+	// Fields has the texts of the elements of each attribute.
+	Fields map[string][]string
+}
 
 // Request is a query with its options.
 type Request struct {
@@ -50,6 +54,7 @@ type analyzedDocument struct {
 	titlePositions, bodyPositions termPositions
 	title                         passage
 	chunks                        []passage
+	fields                        []analyzedField
 }
 
 // A passage is a unit of scoring: a title or a chunk.
@@ -77,6 +82,7 @@ func NewIndex(scheme *analysis.Scheme, documents []Document) *Index {
 		titleTokens, bodyTokens := scheme.AnalyzeWithMarkers([]byte(document.Title)), scheme.AnalyzeWithMarkers(body)
 		analyzed := analyzedDocument{
 			id:             document.ID,
+			fields:         analyzeFields(scheme, document.Fields),
 			titlePositions: collectPositions(titleTokens),
 			bodyPositions:  collectPositions(bodyTokens),
 			title:          x.titles.addPassage(titleTokens),
@@ -115,11 +121,13 @@ func (x *Index) FindHits(request Request) []Hit {
 		terms[i] = weightedTerm{term.text, x.weighScoredTerm(term, x.titles), x.weighScoredTerm(term, x.chunks)}
 	}
 	var hits []Hit
+	fieldSequences := x.weighFieldSequences(q)
 	for i := range x.documents {
+		fieldScore, maxFieldScore := x.documents[i].scoreFields(fieldSequences)
 		if document := &x.documents[i]; document.id == id && idPattern.MatchString(id) && (q.scoredTerms != nil || q.matchesNothing) {
-			hits = append(hits, Hit{ID: id, Score: x.computeIDScore(terms, len(q.scoredPrefixes))})
+			hits = append(hits, Hit{ID: id, Score: x.computeIDScore(terms, len(q.scoredPrefixes)) + maxFieldScore})
 		} else if document.matchesQuery(q, request.MinWordCount) {
-			score := x.scoreTerms(document, terms)
+			score := x.scoreTerms(document, terms) + fieldScore
 			for _, prefix := range q.scoredPrefixes {
 				score += prefix.weight * x.scorePrefix(document, prefix.Sequence)
 			}

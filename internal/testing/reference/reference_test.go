@@ -21,10 +21,10 @@ func buildIndex(t *testing.T, scorerJSON string, documents ...Document) *Index {
 
 func TestSearchMatches(t *testing.T) {
 	index := buildIndex(t, `{"type": "bm25"}`,
-		Document{"1", "Reset VPN", "token expired"},
-		Document{"2", "", "reset the vpn\n\ntoken on android"},
-		Document{"3", "VPN token", "wi-fi"},
-		Document{"4", "", "fi wi"},
+		Document{ID: "1", Title: "Reset VPN", Body: "token expired"},
+		Document{ID: "2", Title: "", Body: "reset the vpn\n\ntoken on android"},
+		Document{ID: "3", Title: "VPN token", Body: "wi-fi"},
+		Document{ID: "4", Title: "", Body: "fi wi"},
 	)
 	for _, test := range []struct{ query, expectedAll, expectedAny string }{
 		{`reset token`, "12", "123"},
@@ -69,7 +69,7 @@ func TestSearchMatches(t *testing.T) {
 
 func TestSearchScores(t *testing.T) {
 	// Titles: N=3, 2 tokens, df(x)=1. Chunks: N=4, 9 tokens, df(x)=2, df(y)=3.
-	documents := []Document{{"1", "x z", "x x z\n\nx y z z"}, {"3", "", "y"}, {"2", "", "y"}}
+	documents := []Document{{ID: "1", Title: "x z", Body: "x x z\n\nx y z z"}, {ID: "3", Title: "", Body: "y"}, {ID: "2", Title: "", Body: "y"}}
 	bm25Y := math.Log(1+1.5/3.5) / (1 + 1.2*(0.25+0.75/2.25))
 	tfidfY := 1 + math.Log(5.0/4)
 	for scorerJSON, expected := range map[string][]Hit{

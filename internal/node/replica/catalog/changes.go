@@ -34,13 +34,14 @@ type Validity struct {
 }
 
 // Synchronize clears the bits of the documents that may differ between v and the view of the previous call, which may be a later one.
-func (c *Validity) Synchronize(v *View, blockIndex int) {
+// It returns false if the block is certainly the same in both.
+func (c *Validity) Synchronize(v *View, blockIndex int) (hasChanged bool) {
 	current := &branch[identity]{epoch: noEpoch}
 	if blockIndex < len(v.documents.branches) {
 		current = v.documents.branches[blockIndex]
 	}
 	if current.epoch == c.branchEpoch {
-		return
+		return false
 	}
 	c.branchEpoch = current.epoch
 	for i, next := range current.pages {
@@ -56,4 +57,5 @@ func (c *Validity) Synchronize(v *View, blockIndex int) {
 	for i := len(current.pages); i < len(c.Words); i++ {
 		c.Words[i], c.pageEpochs[i] = 0, noEpoch
 	}
+	return true
 }

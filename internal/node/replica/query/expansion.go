@@ -44,7 +44,11 @@ func (w *worker) newCandidateCounter(v *view, lookup *search.Lookup, subject *ca
 		return matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(textTimestamp))
 	}}
 	return func(words []*pb.Correction, editCount int) ([]*pb.Correction, error) {
-		return lookup.CountCandidates(w.ctx, options, words, editCount)
+		counted, err := lookup.CountCandidates(w.ctx, options, words, editCount)
+		if err == nil && len(w.query.Fields) > 0 {
+			err = w.addFieldCounts(v, lookup, matcher, options, counted)
+		}
+		return counted, err
 	}
 }
 

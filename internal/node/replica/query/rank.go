@@ -129,7 +129,11 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	if err != nil {
 		return err
 	}
-	filter, err := w.query.ParseFilter(request.Filter, now)
+	findValues, err := w.applyFields(v, lookup, &options.Statistics)
+	if err != nil {
+		return convertStatisticsError(err)
+	}
+	filter, err := w.query.ParseFilter(request.Filter, now, findValues)
 	if err != nil {
 		return err
 	} else if fault.IsInjected(fault.IgnoreFilters) {
@@ -139,8 +143,9 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 		Request: request, Filter: filter, Lookup: lookup, Documents: v.Catalog, Subject: subject, IsIndexStale: v.IsStale,
 		MaxWriteTimestamp: keyspace.Timestamp(limits.maxWriteTimestamp), MinRejectionTimestamp: keyspace.Timestamp(limits.minRejectionTimestamp), Columns: w.columns,
 	}
-	// Counted statistics and corrections depend on every document.
-	if !w.tracksWrites || cmp.Or(request.Statistics, answer.Statistics).TableId == 0 || request.CorrectsTypos || !listed.TrackWritesAfter(v.confirmedTimestamp, &options) {
+	// Counted statistics and corrections depend on every document, and no search proposes a document by the replaced value of a field.
+	if !w.tracksWrites || cmp.Or(request.Statistics, answer.Statistics).TableId == 0 || request.CorrectsTypos || len(w.query.Fields) > 0 ||
+		!listed.TrackWritesAfter(v.confirmedTimestamp, &options) {
 		v.dependOnAllWrites()
 	}
 	hits, err := listed.FindHits(w.ctx, options, answer)
@@ -148,10 +153,8 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	if err == nil && request.CountTotal {
 		err = w.chargePage((&pb.SearchResponse{Facets: answer.Facets, RangeCounts: answer.RangeCounts, GroupSample: answer.GroupSample}).SizeVT())
 	}
-	if errors.Is(err, search.ErrStatisticsMismatch) {
-		return apierror.New(apierror.InvalidRequest, "cursor does not belong to this query: %v", err)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return convertStatisticsError(err)
 	}
 	if len(hits) > int(request.Limit) {
 		hits, answer.HasMore = hits[:request.Limit], true
@@ -166,6 +169,13 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 			hit.Attributes, err = w.selectAttributes(v.Catalog.GetDocument(catalog.Ordinal(hits[i].Ordinal)))
 			attributeBytes += len(hit.Attributes)
 		}
+	}
+	return err
+}
+
+func convertStatisticsError(err error) error {
+	if errors.Is(err, search.ErrStatisticsMismatch) {
+		return apierror.New(apierror.InvalidRequest, "cursor does not belong to this query: %v", err)
 	}
 	return err
 }
