@@ -15,6 +15,9 @@ import (
 // matched and ranked by a pass of their own, which assumes no term to be in their segment. All other documents take the
 // usual pass, whose bounds then hold unchanged. journal/overlays.md has the alternatives.
 
+// The usual pass is first, since it finds a threshold faster, unless it would have to reject over one in documentsPerOverlaid documents.
+const documentsPerOverlaid = 2
+
 // OverlayMatch has the documents that contain one of Plan.OverlaySequences in one of Plan.Fields.
 type OverlayMatch struct {
 	SequenceIndex, FieldIndex int
@@ -150,26 +153,45 @@ func getOverlayOptions(options Options) Options {
 	return options
 }
 
-// searchWithOverlay merges the pages of both passes. That of the overlay is first, since its hits tend to raise the threshold.
-func (l *Lookup) searchWithOverlay(ctx context.Context, options Options) (hits []Hit, _ error) {
-	isPinned := func(ordinal Ordinal) bool { return options.Pinned != nil && ordinal == options.Pinned.Ordinal }
-	err := l.runRelaxed(func() (err error) {
-		if options.FillPage != nil {
+// searchWithOverlay merges the pages of both passes.
+func (l *Lookup) searchWithOverlay(ctx context.Context, options Options) (hits []Hit, err error) {
+	if options.FillPage != nil {
+		err = l.runRelaxed(func() (err error) {
 			hits, err = l.collectHits(ctx, options, nil)
 			return err
-		}
-		hits, err = l.collectHits(ctx, rejectOrdinals(getOverlayOptions(options), isPinned), func(s *searcher) error { return s.visitSegments(s.rankOverlay) })
-		return err
-	})
-	if err != nil || options.FillPage != nil {
+		})
 		return hits, err
+	}
+	first, second := l.searchOutsideOverlay, l.searchInsideOverlay
+	if l.overlay.ordinals.CountBits() > int(l.view.counts.Documents)/documentsPerOverlaid {
+		first, second = second, first
+	}
+	if hits, err = first(ctx, options); err != nil {
+		return nil, err
 	} else if len(hits) > 0 && len(hits) == options.Limit {
 		options.MinScore = max(options.MinScore, hits[len(hits)-1].Score)
 	}
-	others, err := l.collectHits(ctx, rejectOrdinals(options, func(ordinal Ordinal) bool {
-		return l.overlay.ordinals.GetBit(uint32(ordinal)) != 0 && !isPinned(ordinal)
-	}), (*searcher).rankDocuments)
+	others, err := second(ctx, options)
 	return mergeHits(hits, others, options.Limit), err
+}
+
+func (o *Options) isPinned(ordinal Ordinal) bool {
+	return o.Pinned != nil && ordinal == o.Pinned.Ordinal
+}
+
+func (l *Lookup) searchInsideOverlay(ctx context.Context, options Options) (hits []Hit, _ error) {
+	err := l.runRelaxed(func() (err error) {
+		hits, err = l.collectHits(ctx, rejectOrdinals(getOverlayOptions(options), options.isPinned), func(s *searcher) error { return s.visitSegments(s.rankOverlay) })
+		return err
+	})
+	return hits, err
+}
+
+func (l *Lookup) searchOutsideOverlay(ctx context.Context, options Options) ([]Hit, error) {
+	isInside := func(ordinal Ordinal) bool {
+		return l.overlay.ordinals.GetBit(uint32(ordinal)) != 0 && !options.isPinned(ordinal)
+	}
+	return l.collectHits(ctx, rejectOrdinals(options, isInside), (*searcher).rankDocuments)
 }
 
 func rejectOrdinals(options Options, isRejected func(Ordinal) bool) Options {
@@ -269,7 +291,9 @@ func (s *searcher) boundOverlay() ([]pendingDocument, error) {
 	}
 	pending := s.ranker.pending[:0]
 	for document := range m.documents.ListBits {
-		pending = append(pending, pendingDocument{s.sourceIndex, document, bounds[o.getRank(document)]})
+		if bound := bounds[o.getRank(document)]; bound >= s.collector.threshold {
+			pending = append(pending, pendingDocument{s.sourceIndex, document, bound})
+		}
 	}
 	s.ranker.pending = pending[:0]
 	return pending, nil
@@ -304,9 +328,15 @@ func (s *searcher) evaluateOverlay(documents []pendingDocument) error {
 	documents = slices.DeleteFunc(documents, func(next pendingDocument) bool {
 		return !s.collector.isBeforeLast(&candidate{score: next.bound, source: s.source, document: next.document})
 	})
-	for range e.listBatches(retainFlagged(documents, s.filter.checkDocuments(s.lookup.view, documents))) {
-		s.ranker.setPrefixScores()
-		e.addAllTerms(0)
+	for batch := range e.listBatches(retainFlagged(documents, s.filter.checkDocuments(s.lookup.view, documents))) {
+		for i, next := range batch {
+			e.batch[i].bound = next.bound
+		}
+		if s.ranker.setPrefixScores(); s.collector.threshold > 0 {
+			e.boundBoosts(s.collector.threshold)
+			s.ranker.setTermBounds()
+		}
+		e.addAllTerms(s.collector.threshold)
 		for _, next := range e.remaining {
 			if s.collector.isCompetitive(&next.candidate) {
 				e.locateMatch(next)

@@ -63,6 +63,12 @@ func BenchmarkSearch(b *testing.B) {
 		b.Logf("documentCount=%d: the first search took %s, and the cache has %d KiB", documentCount, firstDuration, cache.entries.WeightedSize())
 		for name, drawQuery := range map[string]func(*rand.Rand) string{
 			"mix": func(random *rand.Rand) string { return synthetic.NewQueryText(source, random, source.GetOrgs()[0]) },
+			"short": func(random *rand.Rand) (text string) {
+				for text == "" || len(text) > 100 {
+					text = synthetic.NewQueryText(source, random, source.GetOrgs()[0])
+				}
+				return text
+			},
 			"address": func(random *rand.Rand) string {
 				n := random.IntN(documentCount / 5)
 				return fmt.Sprintf("user%d@company%d.com", n, n%500)
