@@ -93,6 +93,7 @@ are those of the commit and machine that an entry describes.
 | [Slow routers](slow-routers.md) | How does a load balancer find a slow router? |
 | [Two rounds](two-rounds.md) | How few rounds can a split organization's search take? |
 | [Statistics table](statistics-table.md) | Where do a large organization's statistics come from? |
+| [Fields and sections](overlays.md) | How does a search match text that only some requests may see? |
 | [Noise in scores](score-noise.md) | How do scores hide a document that the user cannot read? |
 | [One round](one-round.md) | Can a split organization's search take one round? |
 | [Witnesses](witnesses.md) | Can a search do without its read barrier? |

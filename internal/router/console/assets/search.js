@@ -270,6 +270,8 @@ async function explainHit({org, user, query, syntax, operator, typos}, generatio
   return [notice, createTable(["Term", "Field", "Tokens", "tf", "df", "idf", "Score"], [
     ...listRows(`title × ${explanation.title.boost}`, explanation.title),
     ...listRows(`chunk ${explanation.chunk_index + 1} of ${explanation.chunk_count}`, explanation.chunk),
+    ...(explanation.fields ?? []).map((/** @type {{field: string, terms: string[], boost: number, score: number}} */ {field, terms, boost, score}) =>
+      [createWrappingText(terms.join(" ")), createWrappingText(`${field} × ${boost}`), "–", "–", "–", "–", score.toFixed(3)]),
   ]), explanation.factor < 1 ? createNote(`The scorer's boosts multiply the sum by ${explanation.factor.toFixed(3)}.`) : "",
   explanation.matches_id ? createNote("The query is this document's ID, which ranks it first.") : ""];
 }
