@@ -246,9 +246,10 @@ func TestSearchesOfAnyViewMatchTheReference(t *testing.T) {
 			t.Parallel()
 			c := newCorpus(t, seed, analysis.Presets[int(seed)%len(analysis.Presets)], `{"requester": {"boost": 2}, "tags": {}}`)
 			documentCount, queryCount, cache := 150, 40, NewCache(1<<30)
-			if seed == 0 {
+			switch seed {
+			case 0:
 				documentCount, queryCount = catalog.BlockSize+200, 6
-			} else if seed == 1 {
+			case 1:
 				cache = NewCache(weightBytes)
 			}
 			var states []state
