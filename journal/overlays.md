@@ -58,7 +58,9 @@ It covers parsing, statistics and ranking, and not the calls, the catalog's chec
 A paragraph has several tags among its words, and its overlay is bounded by document, not by chunk. Two steps remain: cache each frequent element's documents by segment, as grants are,
 and give the documents that have only a frequent element a usual pass with a constant added to the threshold.
 
-Without fields, a search gains one test of a nil pointer for each batch and each clause, and indexing gains nothing. With fields, a search depends on all recent writes of its organization, like a sorted one.
+Without fields, a search gains one test of a nil pointer for each batch and each clause, and indexing gains nothing.
+`benchmarks/engine` on 100,000 documents, run alternately five times on a busy machine, gave equal results and no slowdown: 295, 313, 324, 306, 297 µs before, and 271, 303, 280, 286, 284 after. Its noise exceeds 2%.
+With fields, a search depends on all recent writes of its organization, like a sorted one.
 
 ## Sections
 
