@@ -114,17 +114,22 @@ func (v *inverter) skipTo(position uint32) occurrence {
 	return occurrence(position-v.nextPosition) << termBits
 }
 
-// interleaveVariants writes the variants to their indexes in output, and then terms to the others without a branch.
+// interleaveVariants writes terms to output, each followed by its variants.
 func interleaveVariants(output []occurrence, terms []analysis.TermID, variants []analysis.FieldVariant) {
-	clear(output)
+	const step = 16
+	first := 0
 	for i, variant := range variants {
-		output[int(variant.TokenIndex)+1+i] = variant.Term | variantSkip
+		// A copy of a fixed size has no branch to mispredict. The following ones overwrite its excess.
+		end := int(variant.TokenIndex) + 1
+		if end-first <= step && first+step <= len(terms) {
+			copied := [step]occurrence(terms[first : first+step])
+			*(*[step]occurrence)(output[first+i : first+i+step]) = copied
+		} else {
+			copy(output[first+i:], terms[first:end])
+		}
+		output[end+i], first = variant.Term|variantSkip, end
 	}
-	for i, token := 0, 0; token < len(terms); i++ {
-		isVariant := output[i] >> 31
-		output[i] |= terms[token] & (isVariant - 1)
-		token += 1 - int(isVariant)
-	}
+	copy(output[first+len(variants):], terms[first:])
 }
 
 // countTerms returns the distinct terms of the batch, which are less than termCount.
