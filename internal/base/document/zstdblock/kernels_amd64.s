@@ -31,42 +31,42 @@ store:
 
 // LOAD_STREAM puts the 56 bits before a stream's position at the top of word. The lowest set bit of word then counts its shifts.
 #define LOAD_STREAM(stream, word) \
-	MOVQ  (8*stream)(BX), AX         \
+	MOVQ  (8*stream)(R13), AX        \
 	SUBQ  word, AX                   \
-	MOVQ  AX, (8*stream)(BX)         \
+	MOVQ  AX, (8*stream)(R13)        \
 	CMPQ  AX, $(8*const_blockOffset) \
 	JLT   done                       \
 	LEAQ  -1(AX), word               \
 	SHRQ  $3, word                   \
-	MOVQ  -7(SI)(word*1), word       \
+	MOVQ  -7(R12)(word*1), word      \
 	NEGL  AX                         \
 	ANDL  $7, AX                     \
 	SHLXQ AX, word, word             \
 	ORQ   $1, word
 
+// The address of a store of AH cannot use R8 to R15.
 #define DECODE_SYMBOL(word, address) \
 	SHRXQ   CX, word, AX    \
 	MOVWLZX (DX)(AX*2), AX  \
 	SHLXQ   AX, word, word  \
-	SHRL    $8, AX          \
-	MOVB    AX, address
+	MOVB    AH, address
 
 #define DECODE_SYMBOLS(index) \
-	DECODE_SYMBOL(R8, index(DI))         \
-	DECODE_SYMBOL(R9, index(DI)(R12*1))  \
-	DECODE_SYMBOL(R10, index(DI)(R12*2)) \
-	DECODE_SYMBOL(R11, index(DI)(R13*1))
+	DECODE_SYMBOL(R8, index(DI))        \
+	DECODE_SYMBOL(R9, index(DI)(SI*1))  \
+	DECODE_SYMBOL(R10, index(DI)(SI*2)) \
+	DECODE_SYMBOL(R11, index(DI)(BX*1))
 
 // func decodeStreamsBMI2(input *byte, positions *[streamCount]int, table *huffmanEntry, tableBits int, output *byte, stride, length int)
 TEXT ·decodeStreamsBMI2(SB), NOSPLIT, $0-56
-	MOVQ input+0(FP), SI
-	MOVQ positions+8(FP), BX
+	MOVQ input+0(FP), R12
+	MOVQ positions+8(FP), R13
 	MOVQ table+16(FP), DX
 	MOVQ tableBits+24(FP), CX
 	NEGL CX
 	MOVQ output+32(FP), DI
-	MOVQ stride+40(FP), R12
-	LEAQ (R12)(R12*2), R13
+	MOVQ stride+40(FP), SI
+	LEAQ (SI)(SI*2), BX
 	MOVQ length+48(FP), R14
 	ADDQ DI, R14
 	XORL R8, R8
