@@ -64,19 +64,48 @@ With fields, a search depends on all recent writes of its organization, like a s
 
 ## Sections
 
-This part is a design. No request can have a section yet.
+No request can have a section yet. The branch `sections-draft` has a prototype of the engine's part, with a property test and `BenchmarkSections`.
 
 | Option | Verdict |
 | --- | --- |
 | An overlay, as for fields | Rejected. Notes have the common words of a body, so most queries would cost as `com` does above. |
-| A second row for each ticket, with all its text | Rejected. It indexes each body twice, gives one ordinal two rows, and needs a row for each subset of sections. |
 | A hidden sibling document for each section | Rejected. Words, exclusions and facets would need a join, which is the gap itself. |
-| **Further chunks of the body, whose terms have a prefix that names the section** | Chosen. |
+| *Alternatives*: further chunks of the body, whose terms have a prefix that names the section. Each word of a query gains an alternative for each readable name. | Built. It is exact for any subset of sections, and too slow as the only method. |
+| *Complete*: also a copy of all the document's terms under one further prefix, for the users who may read every section | Built. It meets the goal for searches, and doubles the index of such documents. |
+| Clip hidden positions from one shared index | Not built, for the reasons under the common rule. It is the only option without either cost, so measure it before accepting the doubled index. |
 
-- **Index.** A section's term is a space, a hash of its name, and the term. No other term starts with a space. Segments keep their format, and impacts bound these terms like any other. No phrase can cross a section's end, since the terms differ.
-- **Search.** Each word or phrase gains an alternative for each section name, as for a synonym, with the statistics of the plain term. Documents with the same readable names share a pass. Usually that is one pass, with the unchanged plan for a customer.
-- **Text.** The header of a text gains a table of its sections' names and lengths, and the digest covers it. Snippets and passages are cut from the section that has the match. GET, `explain` and `similar` drop the unreadable sections first.
-- **ACL.** `pb.ACL` gains a list of sections with `allow` and `deny`. It is part of the register's value, so every rule that compares two lists must compare these too: conflicts, awaited versions, withholding, fences and the audit's digest.
-  The catalog keeps them in a document's payload and its ACL class, so a restriction holds on the next query in every generation.
+Both keep the segment format. Documents with the same readable sections share a pass, and a customer's pass has the plain plan. A section's term scores by the statistics of the plain term.
+
+In the benchmark, the last third of each body is a section. The figures are µs under `english`, from one run on a busy machine in which the variants take turns.
+
+| 10,000 documents; 100,000 | As one body | Customer | Alternatives | Complete | Complete and plain, for half of the documents each |
+| --- | --- | --- | --- | --- | --- |
+| One word | 47; 143 | 35; 74 | 369; 2,704 | 46; 116 | 81; 178 |
+| Several words | 177; 472 | 131; 389 | 821; 4,869 | 182; 550 | 248; 802 |
+| A phrase | 112; 418 | 84; 318 | 297; 1,930 | 118; 467 | 147; 647 |
+| A paragraph | 3,851; 21,124 | 3,247; 17,821 | 5,963; 35,278 | 4,295; 24,218 | 6,666; 41,214 |
+| Index, MiB | 32; 309 | | 35; 340 | 64; 617 | |
+
+Indexing took 1.6 times as long with alternatives, and 2.4 to 4.3 times with both, since the prototype looks up each prefixed occurrence in a hash table. An array by term ID should remove most of that.
+
+**Wrong guesses.**
+
+- I expected alternatives to cost twice as much, like synonyms. But no term is required any more, and a document's bound adds the best chunks of both prefixes, while its score has one.
+- A plan for each prefix tightened that bound. At 100,000 documents it took one word from 2,465 to 473 µs, but several words from 5,464 to 9,734, and a phrase from 2,301 to 12,916.
+- Masking each segment by its matches first gained nothing: 5,257 µs for several words.
+- The prefix first started with a space, which the analyzer's hash tables reserve. The property test failed on every seed. It is now the byte `0xfd`, which is not UTF-8.
+
+**Open in the engine.**
+
+- The two plans find the same documents, but score them differently: alternatives sum a prefix over the sections, and have no adjacency or exact words within one. A user who reads one of two sections could so tell that the other exists.
+  Either the scores must become equal, or the plan must depend only on the ACL, which must then list every section of the text for the complete plan to apply.
+- `ComputeIDScore`, `Explain`, corrections and the bounded-memory analysis of huge texts know no sections. A prefix shortens the longest term by 9 bytes.
+- Sections count in the organization's mean chunk length, as unreadable documents do.
+
+**The remaining parts,** none of which is built:
+
+- **Text.** The header of a text gains a table of its sections' names and lengths, which `DigestText` and `HashEditJSON` cover. Snippets and passages are cut from the section that has the match. GET, `explain` and `similar` drop the unreadable sections first.
+- **ACL.** `pb.ACL` gains a list of sections with `allow` and `deny`. It is part of the register's value, so every rule that compares two lists must compare these too: conflicts, awaited versions, withholding, fences, large ACL rows and the audit's digest.
+- **Catalog.** A document's payload has those lists and the names of its text's sections, so a restriction holds on the next query in every generation.
 - **Coordination.** A document whose section was hidden could have been a hit but for its ACL, and is never proposed. So a search in an organization with sections must report `ACLRevision` as its rejection timestamp, and depend on all recent writes.
-- **What remains visible.** Sections count in the organization's mean chunk length, as unreadable documents do.
+- **Interfaces.** Puts, bulk lines, the feed, backups, imports and the PostgreSQL example carry sections, from cluster version 3.

@@ -24,6 +24,18 @@ type Matcher struct {
 	GetSource func(name string) Source
 	// Checkpoint is that of a workmeter.Meter.
 	Checkpoint func() error
+	// ReserveBytes, if set, is called with the memory of each part of a result, which grows with the documents. Its error ends the search.
+	ReserveBytes func(byteCount int) error
+}
+
+// A document of an overlay takes bytesPerOrdinal for each match, and a value of a condition bytesPerValue in sets and hash tables.
+const bytesPerOrdinal, bytesPerValue = 32, 128
+
+func (m *Matcher) reserveBytes(byteCount int) error {
+	if m.ReserveBytes == nil {
+		return nil
+	}
+	return m.ReserveBytes(byteCount)
 }
 
 // NewDocumentMatcher returns the Matcher of one document with encoded attributes, whose ordinal is 0.
@@ -58,7 +70,7 @@ func (m *Matcher) FindMatches(ctx context.Context, plan *queryplan.Plan) (matche
 			}
 			match := search.OverlayMatch{SequenceIndex: i, FieldIndex: fieldIndex}
 			if match.Ordinals, err = source.ListOrdinals(idsBySequence[i]); len(match.Ordinals) > 0 {
-				matches = append(matches, match)
+				matches, err = append(matches, match), m.reserveBytes(bytesPerOrdinal*len(match.Ordinals))
 			}
 		}
 		if err != nil {
@@ -87,6 +99,6 @@ func (m *Matcher) NewValueFinder(ctx context.Context) attribute.ValueFinder {
 				}
 			}
 		}
-		return found, nil
+		return found, m.reserveBytes(bytesPerValue * len(found))
 	}
 }

@@ -3,6 +3,7 @@ package fieldcache
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -327,4 +328,21 @@ func TestDerivingAnIndexEndsAtAFailedCheckpoint(t *testing.T) {
 	_, err := cache.NewMatcher(query, s.catalog, func() error { return search.ErrStatisticsMismatch }).FindMatches(t.Context(), query.Plan)
 	require.ErrorIs(t, err, search.ErrStatisticsMismatch)
 	require.Positive(t, s.checkQueries(t, cache, c.random, nil, 4))
+}
+
+func TestMatchesAndConditionsReserveTheirMemory(t *testing.T) {
+	c := newCorpus(t, 1, analysis.Presets[0], `{"requester": {}}`)
+	for number := range 100 {
+		c.writeDocument(number)
+	}
+	query := parser.ParseRequest(c.scheme, &pb.SearchRequest{Query: "ann requester:vpn"}, parser.Environment{Attributes: allAttributes{}})
+	matcher, errRefused := NewCache(1<<30).NewMatcher(query, c.pinState().catalog, t.Context().Err), errors.New("no memory")
+	matcher.ReserveBytes = func(byteCount int) error {
+		require.Positive(t, byteCount)
+		return errRefused
+	}
+	_, err := matcher.FindMatches(t.Context(), query.Plan)
+	require.ErrorIs(t, err, errRefused)
+	_, err = query.ParseFilter(nil, time.Time{}, matcher.NewValueFinder(t.Context()))
+	require.ErrorIs(t, err, errRefused)
 }

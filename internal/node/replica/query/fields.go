@@ -16,6 +16,11 @@ func (w *worker) applyFields(v *view, lookup *search.Lookup, statistics *search.
 		return nil, nil
 	}
 	fields := w.fields.NewMatcher(w.query, v.Catalog, w.yieldIfDue)
+	totalBytes := w.lookupBytes
+	fields.ReserveBytes = func(byteCount int) error {
+		totalBytes += int64(byteCount)
+		return w.growLookup(totalBytes)
+	}
 	matches, err := fields.FindMatches(w.ctx, w.query.Plan)
 	if err != nil {
 		return nil, err
