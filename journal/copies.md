@@ -38,6 +38,7 @@ Three nodes, a router and the load generator shared four cores and one disk. The
 
 On 24 machines, during a bulk load, 100 moves of over 0.5 GB took a median of **9 s a GB** from their start to their completion (6.2 and 19.5 at the 10th and 90th percentile), with three replicas at once.
 A typical one spent 4 to 5 s a GB on the transfer, 1.4 on its restore, and the rest catching up. That misses the aim of 5. The restore writes rows through Pebble's memtables, and ingesting tables was not tried.
+On 100 machines, the median was 7.8 s a GB for 349 moves (4.8 and 20), and 9.3 for 39 readers under traffic (6.8 and 13).
 Three nodes under the full load fed ten readers at 160 MB/s each, at a query p99 of 41 to 58 ms.
 
 ## What the first run on 24 machines found

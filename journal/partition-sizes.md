@@ -73,6 +73,15 @@ One organization after another settles in 7 s, with 2.75 partitions a query. At 
 The planner can end in a local minimum of the search load. For 12 sets of names in `TestSearchesAndLeadersOfLargeOrganizationsSpreadOut`, 9 ended over 1.2 times the mean with moves in series, and 7 with concurrent ones.
 Moving the busiest node or the busiest partition first did not change that. It needs exchanges of two partitions.
 
+### Real loads without `--split-org`
+
+| One run each | Text | Load | Settled after it, with 6 s of confirmation | Partitions of the largest organization | Least disk left for builds |
+| --- | --- | --- | --- | --- | --- |
+| 24 machines | 84 GB | 134 s | 20 s | 4 | 5.4 GB |
+| 100 machines | 338 GB | 202 s | 43 s | 8 | 1.2 GB |
+
+The second misses the aim of 30 s, and the model's 13. It started 1,760 moves of replicas, of which 61 returned one to a node that it had left. Its fullest node had twice the mean node's data, the worst of the model's range.
+
 ## The pause of a split
 
 Splits of 320,000 documents paused their partitions for 0.4 to 0.9 s in that run, so one of 16 GiB would take 3 to 7 s (extrapolated). On an idle machine, the child's catalog takes 0.13 s for 500,000 documents,

@@ -38,7 +38,7 @@ Each reader also costs a copy in every build, so it needs nodes that are 1.4 tim
   and snapshots follow the network's budget as segments do.
 - **Readers left within seconds of a fall of the load:** 9 of 31 within 8 s, after minutes of copying. A peak now fades by the partition's size.
 
-Neither change has run at that size.
+[A second run](#the-second-run-on-100-machines) had both changes.
 
 ## On twelve machines
 
@@ -70,3 +70,13 @@ A second run had a threshold of 35% and two readers at once, and was too late. T
 - The hot nodes were just under the threshold before that build. It is now 30%, and 75% during a build, since a copy harms a short build and arrives after it.
 - Between the build and the drop, no node had space for a reader and a third generation. A reader now needs the space for two generations of its whole node, and is removed if a running build would lack space.
 - A reader of 3 GB took 16 s alone, which its disk limits, and two took 27 s. Three now start at a time, which doubles the partition's capacity. I estimate 60 s for the 5 GB partitions of `large`, where a mean node has space for exactly one.
+
+## The second run on 100 machines
+
+Within 31 s of the first reader, 29 had started, and 27 served 75 s after it. The searches of the node at the 90th percentile fell from 2.1 times the mean, at half load, to 1.4 at both half and full load.
+**The busiest node stayed at 2.3 to 2.7,** where I had estimated 1.6. Its searches took three times as long as others', and I did not find out why. Four readers were at twice the mean.
+
+- Two readers were removed in the first build, which left the fullest node 0.5 GB of disk.
+- The median node with a reader finished a build 3 to 4 s after the median node without one.
+- **Readers went to all three nodes of a copyset,** since those are equally idle. In the second build, two such nodes finished 17 s after the median, one of them still copying its reader, and `ready` waited for their common partitions.
+  A limit of one reader in a copyset should let the majority finish first. It was not tried.
