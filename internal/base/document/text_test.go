@@ -74,3 +74,23 @@ func TestDecodingDoesNotAllocateForEachFrame(t *testing.T) {
 		t.Errorf("%d frames take %g allocations, so the copied bytes are quadratic", frameCount, count)
 	}
 }
+
+func TestLibraryContinuesAfterDeclinedFrame(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	var expected []byte
+	// The alphabet of 256 letters gives a raw block between two compressed ones.
+	for _, alphabetSize := range []int{20, 256, 20} {
+		for range maxFrameBytes {
+			expected = append(expected, byte(255-random.IntN(alphabetSize)))
+		}
+	}
+	text := EncodeContent(nil, expected, nil).Text
+	if _, body, err := DecodeText(text, []byte("prefix")); err != nil || string(body) != "prefix"+string(expected) {
+		t.Errorf("%d bytes with error %v, expected the prefix and %d", len(body), err, len(expected))
+	}
+	for _, length := range []int{len(text) - 1, 1000} {
+		if _, _, err := DecodeText(text[:length], nil); err == nil {
+			t.Errorf("a text that is cut to length=%d was decoded", length)
+		}
+	}
+}
