@@ -14,3 +14,16 @@ The library spent a third of its time on the frame's tables, and 11 ns on each s
 | **A decoder for one small block** (`zstdblock`) | Kept. The format is unchanged. It declines anything else, and the library then decodes the frame or reports the error. |
 
 The cost is a second implementation of a part of RFC 8878. Tests compare it with the library on generated and on damaged frames.
+
+## Result
+
+The first 10,000 bodies of the real text, alternating in one process on a busy AMD EPYC guest, took 1.90, 1.72, 1.86, 1.82 and 1.90 ns a byte with the library, and 1.00, 1.23, 1.02, 1.28 and 1.09 with `zstdblock`.
+It declined none of their 11,095 compressed blocks. Snippets use the same path, but serving was not measured. Processors without AVX2, and arm64, still use the library.
+
+| Part of a worker's profile, ns a byte | Library | `zstdblock` | What differs |
+| --- | --- | --- | --- |
+| Sequences | 0.56 | 0.34 | One load has all bits of a sequence. Copies are 64 bytes, so their loops seldom repeat. No window or dictionary is tested for. |
+| Tables | 0.58 | 0.35 | Symbols are spread without branches, a state is the sum of two table entries, and vector stores fill the Huffman table. |
+| Literals | 0.44 | 0.43 | Nothing: the library's loop is the same five instructions. Storing from `AH` saves one, which the noise hides. |
+
+I had expected 0.9 in all. Matches copied in steps of 32 bytes gained nothing. A table that decodes two literals at once would save an estimated 0.1 ns, and was not built.

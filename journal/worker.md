@@ -138,7 +138,7 @@ A virtual machine pays up to 2.7 ns for each byte of memory that its host has ye
 | A unit's texts are located by ordinal, and its documents attached in the order of their timestamps. | The two lookups by hash were 3.6% of the nodes' samples in that build. Not measured alone. |
 
 **Half of the worker's time is out of reach.** Of its 7.6 ns, zstd takes 1.6, analysis 1.9, inversion 0.8, and postings 1.8. The largest function takes 0.9, at 20 cycles a token.
-An AVX-512 form of it needs four gathers for 16 positions, which I estimate at no less on these processors; it was not built.
+An AVX-512 form of it needs four gathers for 16 positions, which I estimate at no less on these processors; it was not built then. [A later one](worker-kernels.md) needs no gather.
 Units of 512 MiB would make short queries a fifth cheaper, but need 1.7 GB for each worker, and 10 to 20 s on a busy machine. Merges that queries repay make such segments instead.
 
 ### The limit on 100 machines
