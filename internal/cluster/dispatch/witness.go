@@ -85,10 +85,10 @@ type witnessRound struct {
 
 type witnessedPartition struct {
 	id keyspace.PartitionID
-	// unasked has the other voters, best first. quorumCount of them form a quorum with the reader.
-	unasked     []clustermap.Node
-	quorumCount int
-	reports     []*pb.ReplicaReport
+	// unasked has the other voters, best first. initialCount of them are asked at once, and form a quorum with the reader.
+	unasked      []clustermap.Node
+	initialCount int
+	reports      []*pb.ReplicaReport
 }
 
 // witnessCall asks one node for the partitions at indexes.
@@ -110,13 +110,17 @@ func newWitnessRound(d *Dispatcher, readerID clustermap.NodeID, ids []keyspace.P
 			continue
 		}
 		p.id, p.unasked = id, slices.DeleteFunc(slices.Clone(group.Replicas), func(node clustermap.Node) bool { return node.ID == readerID })
-		p.quorumCount, witnessCount = len(group.Replicas)/2+1-(len(group.Replicas)-len(p.unasked)), witnessCount+len(p.unasked)
+		p.initialCount, witnessCount = len(group.Replicas)/2+1-(len(group.Replicas)-len(p.unasked)), witnessCount+len(p.unasked)
 		// The order does not depend on the partition, so those with the same voters share a call.
 		slices.SortFunc(p.unasked, func(a, b clustermap.Node) int {
 			first, second, rank := d.getPeer(a.ID), d.getPeer(b.ID), Target{AffinityKey: uint64(readerID)}
 			return cmp.Or(cmp.Compare(first.getHealth(), second.getHealth()),
 				cmp.Compare(first.EstimateDelay(r.startTime), second.EstimateDelay(r.startTime)), cmp.Compare(rank.getRank(a), rank.getRank(b)))
 		})
+		// The hedge for a slow witness would start long after the reader's reply.
+		if p.initialCount > 0 && d.getPeer(p.unasked[p.initialCount-1].ID).EstimateDelay(r.startTime) > 2*d.getPeer(readerID).EstimateDelay(r.startTime) {
+			p.initialCount = len(p.unasked)
+		}
 	}
 	r.ended = make(chan *witnessCall, witnessCount)
 	return r
@@ -129,7 +133,7 @@ func (r *witnessRound) askWitnesses(ctx context.Context, includesAll bool) {
 		p := &r.partitions[i]
 		count := len(p.unasked)
 		if !includesAll {
-			count = p.quorumCount
+			count = p.initialCount
 		}
 		for _, node := range p.unasked[:count] {
 			index := firstIndex + slices.IndexFunc(r.calls[firstIndex:], func(call *witnessCall) bool { return call.node == node })

@@ -123,3 +123,19 @@ func TestBarriersThatANodeChoosesSuppressNoLaterWitness(t *testing.T) {
 		}
 	})
 }
+
+func TestReadAsksAllWitnessesAtOnceIfAllAreSlow(t *testing.T) {
+	for _, silentID := range []uint64{2, 3} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			for range 8 {
+				time.Sleep(time.Second)
+				f.getPeer(2).RecordDelay(8 * balance.MinDelay)
+				f.getPeer(3).RecordDelay(8 * balance.MinDelay)
+			}
+			f.nodes[silentID].silent.Store(true)
+			timings, calls := f.readWitnessed(nil)
+			require.Equal(t, []bool{true}, calls)
+			require.Zero(t, timings.WitnessWait)
+		})
+	}
+}
