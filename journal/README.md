@@ -206,6 +206,7 @@ are those of the commit and machine that an entry describes.
 | [Intermittent tests of consensus](intermittent-consensus-tests.md) | Why did tests of the node and the change log fail at times? |
 | [Faults on separate machines](real-machine-faults.md) | What happens under load when whole machines fail? |
 | [Independent promise check](promise-check.md) | What does a black-box check, written from the docs, find? |
+| [Promise check of witnesses](promise-check-witnesses.md) | Do the promises hold with witnesses, tables and staged snapshots? |
 | [Protocol model](protocol-model.md) | Do the barrier, the gate and the route hold in every interleaving? |
 | [End-to-end tests](end-to-end-tests.md) | Can the tests on real processes fail, and what do they cost? |
 | [Review of the safety-critical code](library-review.md) | Which defects did reading find? |
