@@ -119,6 +119,9 @@ func (s *Segment) GetFile() *File { return s.file }
 // GetTotals returns the sum of GetCounts over all documents.
 func (s *Segment) GetTotals() Counts { return s.totals }
 
+// IsResident reports whether all of s is in memory, so that no read of it needs the disk.
+func (s *Segment) IsResident() bool { return s.blocks.IsResident() }
+
 // PrefetchIdentities should precede a pass over all key hashes and text timestamps, since a segment file has no readahead.
 func (s *Segment) PrefetchIdentities() { s.blocks.Prefetch(s.documents.identities) }
 
