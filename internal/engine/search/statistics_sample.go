@@ -36,11 +36,15 @@ func (v *View) BuildStatisticsTable(documentShare float64, key NoiseKey, yield f
 	for _, s := range v.selectSampledSegments() {
 		liveCount := len(s.ordinals) - len(s.deleted)
 		liveShare := float32(liveCount) / float32(len(s.ordinals))
-		err := s.segment.VisitPostings(func(term []byte, postings *segment.Postings) {
+		source, err := s.segment.CopyUnlessResident()
+		if err != nil {
+			return nil, err
+		}
+		err = source.VisitPostings(func(term []byte, postings *segment.Postings) {
 			sampled := sampledTerm{hashTerm(term, key.getHashSeed()), liveShare * float32(postings.DocumentCount)}
 			// The earlier versions of one document, in other segments, must not add up to a frequent term.
 			if !postings.HasExactDocumentCount() || len(s.deleted) > 0 && postings.DocumentCount <= maxExaminedDocuments {
-				sampled.documentCount = float32(reader.countDocuments(s.segment, postings, s.isLive))
+				sampled.documentCount = float32(reader.countDocuments(source, postings, s.isLive))
 			}
 			sample[sampled.hash>>56] = append(sample[sampled.hash>>56], sampled)
 			yield()

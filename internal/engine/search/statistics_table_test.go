@@ -11,6 +11,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/queryplan"
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -58,6 +59,15 @@ func TestTableEqualsTheCountedStatistics(t *testing.T) {
 			require.InDelta(t, expected, estimated.ChunkFrequencies[i], 2, "seed %d, term %q", seed, term)
 		}
 	}
+}
+
+func TestTableLoadsNothingIntoTheIndexCache(t *testing.T) {
+	builder, random := segment.NewBuilder(mustParseScheme(t, analysis.InitialSchemeJSON)), rand.New(rand.NewPCG(1, 1))
+	ordinals, onHeap, inFile, cache := []Ordinal{0, 1, 2}, NewIndex(), NewIndex(), blockcache.NewWithBlockSize(1)
+	inFile.Add(copyToCachedFile(t, cache, addDocuments(onHeap, builder, random, ordinals...)), ordinals)
+	residentBytes := cache.GetResidentBytes()
+	require.True(t, buildTable(t, onHeap, 1).EqualVT(buildTable(t, inFile, 1)))
+	require.Equal(t, residentBytes, cache.GetResidentBytes())
 }
 
 func TestTableDiscountsDeletedDocuments(t *testing.T) {

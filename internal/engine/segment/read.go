@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"runtime"
@@ -70,6 +71,21 @@ func (s *Segment) ReadTable(read func()) error {
 		read()
 		return nil
 	})
+}
+
+// CopyUnlessResident returns s, or a copy on the heap if a read of s may need the disk. A pass over the whole segment thus
+// reads it in large pieces, and evicts nothing that searches need.
+func (s *Segment) CopyUnlessResident() (*Segment, error) {
+	if corruption := s.corruption.Load(); corruption != nil {
+		return nil, corruption
+	} else if s.IsResident() {
+		return s, nil
+	}
+	data := bytes.NewBuffer(make([]byte, 0, len(s.data)))
+	if err := recordCorruption(s.blocks.WritePart(data, s.data), s); err != nil {
+		return nil, err
+	}
+	return parseSegment(data.Bytes(), nil, 0)
 }
 
 // readPinned calls read while the blocks that it requires of segments cannot be evicted.
