@@ -68,8 +68,8 @@ type member struct {
 	snapshot
 	live  segment.Counts
 	total segment.Counts
-	// firstLookupCount and firstDiskLookupCount are the index's counts of lookups when the segment was added.
-	firstLookupCount, firstDiskLookupCount uint64
+	// firstLookupCount is the index's count of lookups when the segment was added.
+	firstLookupCount uint64
 	load             searchLoad
 	isMerging        bool
 	isCorrupt        bool
@@ -260,7 +260,7 @@ func (x *Index) attachMember(m *member) {
 	x.slots[index], m.slot, x.view = m, uint32(index+1), nil
 	x.lastMembershipID++
 	m.id = x.lastMembershipID
-	m.firstLookupCount, m.firstDiskLookupCount = x.lookups.count.Load(), x.lookups.diskCount.Load()
+	m.firstLookupCount = x.lookups.count.Load()
 	m.load = searchLoad{startTime: time.Now()}
 }
 

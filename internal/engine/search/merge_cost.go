@@ -14,8 +14,6 @@ import (
 const (
 	// mergedBytesPerLookup bytes are merged in the time that one term costs in one further segment.
 	mergedBytesPerLookup = 64
-	// diskLookupWeight makes a lookup that may read the disk cost as much as merging the block that it reads (journal/dense-profile.md).
-	diskLookupWeight = 4096 / mergedBytesPerLookup
 	// mergeOverheadBytes stands for the fixed cost of a merge.
 	mergeOverheadBytes = 128 << 10
 	// lookupsPerMergeCheck is the period of View.ClaimMergeCheck.
@@ -25,18 +23,13 @@ const (
 // lookupCounter counts the terms that queries have looked up in the views of an index.
 type lookupCounter struct {
 	count, checkedCount atomic.Uint64
-	// diskCount is the part of count that Lookup.ChargeDiskReads has reported.
-	diskCount atomic.Uint64
 	// scorer is that of the last ranked search, or nil. Merges compute their impacts for it.
 	scorer atomic.Pointer[analysis.ScorerConfig]
 }
 
-// ChargeDiskReads counts the query's terms as disk reads in each segment that is not wholly in memory.
-func (l *Lookup) ChargeDiskReads() { l.view.lookups.diskCount.Add(uint64(len(l.query.Terms))) }
-
 // ClaimMergeCheck reports, to one caller, that queries alone may have made a merge of the index due.
 func (v *View) ClaimMergeCheck() bool {
-	count, checkedCount := v.lookups.count.Load()+diskLookupWeight*v.lookups.diskCount.Load(), v.lookups.checkedCount.Load()
+	count, checkedCount := v.lookups.count.Load(), v.lookups.checkedCount.Load()
 	return count >= checkedCount+lookupsPerMergeCheck && v.lookups.checkedCount.CompareAndSwap(checkedCount, count)
 }
 
@@ -62,9 +55,6 @@ func (x *Index) planCostBasedMerge() *Merge {
 			break
 		}
 		lookups := int(lookupCount - m.firstLookupCount)
-		if !m.segment.IsResident() {
-			lookups += diskLookupWeight * int(x.lookups.diskCount.Load()-m.firstDiskLookupCount)
-		}
 		totalLookups, maxLookups = totalLookups+lookups, max(maxLookups, lookups)
 		if gain := (totalLookups-maxLookups)*mergedBytesPerLookup - byteCount - mergeOverheadBytes; gain > bestGain {
 			bestGain, bestCount = gain, i+1

@@ -134,26 +134,3 @@ func TestSmallSegmentIsRewrittenOnlyInASparseIndex(t *testing.T) {
 	}
 	require.NotNil(t, index.PlanMerge())
 }
-
-func TestDiskReadsMakeOnlyMergesOfUncachedSegmentsDue(t *testing.T) {
-	scheme := mustParseScheme(t, analysis.InitialSchemeJSON)
-	query := parser.ParseQuery(scheme, "vpn token", true)
-	for _, c := range []struct{ isInFile, isPaging bool }{{true, true}, {true, false}, {false, true}} {
-		index, builder, random := NewIndex(), segment.NewBuilder(scheme), rand.New(rand.NewPCG(1, 1))
-		for ordinal := range Ordinal(3) {
-			s := addDocuments(NewIndex(), builder, random, ordinal)
-			if c.isInFile {
-				s = copyToFile(t, s)
-			}
-			index.Add(s, []Ordinal{ordinal})
-		}
-		view := index.GetView()
-		for range lookupsPerMergeCheck / diskLookupWeight {
-			if searchView(t, view, query, Options{Limit: 1}); c.isPaging {
-				view.NewLookup(query.Plan).ChargeDiskReads()
-			}
-		}
-		require.Equal(t, c.isPaging, view.ClaimMergeCheck(), "%+v", c)
-		require.Equal(t, c.isInFile && c.isPaging, index.PlanMerge() != nil, "%+v", c)
-	}
-}

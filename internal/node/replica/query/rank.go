@@ -106,9 +106,6 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	if err != nil {
 		return err
 	}
-	if w.config.IsPaging() {
-		lookup.ChargeDiskReads()
-	}
 	request, settings := w.request, v.generation.GetSettings()
 	answer.Range, answer.GenerationId, answer.GenerationName = v.Keys.Encode(), settings.Id, settings.Name
 	answer.Stale, answer.AclTimestamp, answer.MinScore = v.IsStale, uint64(v.Catalog.ACLRevision), limits.minScore
