@@ -93,7 +93,22 @@ func (f *File) Close() error {
 	f.referenced.clearBits()
 	f.resident.clearBits()
 	f.addResidentBlocksLocked(-f.residentCount)
-	return errors.Join(f.memory.revokeAccess(), f.descriptor.Close())
+	return errors.Join(f.memory.revokeAccess(), f.CloseDescriptor())
+}
+
+// CloseDescriptor is the part of Close that frees the disk blocks of a deleted file. The file must have no further reader.
+func (f *File) CloseDescriptor() error {
+	if err := f.descriptor.Close(); !errors.Is(err, os.ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+// GetResidentBytes returns the memory that Close would free.
+func (f *File) GetResidentBytes() int64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return int64(f.residentCount) << f.cache.blockShift
 }
 
 // ReleaseAddresses closes the file and frees its address range. No slice of the content may be used afterwards.

@@ -81,10 +81,19 @@ func (f *File) GetSize() int { return int(f.blocks.GetSize()) }
 // Release frees the file's memory, and its disk blocks as soon as it is deleted, without a garbage collection.
 // From then on, its segments read as corrupt. All that waits for the release of the file's other links.
 func (f *File) Release() error {
-	if f.isReleased.Swap(true) || f.linkCount.Add(-1) > 0 {
-		return nil
+	blocks, err := f.ReleaseDiskSpace()
+	if blocks == nil {
+		return err
 	}
-	return f.blocks.Close()
+	return errors.Join(err, blocks.Close())
+}
+
+// ReleaseDiskSpace is Release, but leaves the memory in the cache until the caller closes blocks. That is nil while other links remain.
+func (f *File) ReleaseDiskSpace() (blocks *blockcache.File, _ error) {
+	if f.isReleased.Swap(true) || f.linkCount.Add(-1) > 0 {
+		return nil, nil
+	}
+	return f.blocks, f.blocks.CloseDescriptor()
 }
 
 // Preload is blockcache.File.Preload.

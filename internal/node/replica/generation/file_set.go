@@ -14,6 +14,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/blockcache"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 )
@@ -24,8 +25,6 @@ const (
 	deletionCostDivisor = 8
 	// A virtual machine that frees gigabytes of memory at once stalls its network for up to 100 ms at a time (journal/search-load.md).
 	releasedBytesPerSecond = 64 << 20
-	// That rate applies only while builds have 1/pacedReleaseSpaceDivisor of the disk. With less, moves and the next build wait for the space.
-	pacedReleaseSpaceDivisor = 4
 )
 
 // storedFile is an open segment file. It is immutable.
@@ -92,13 +91,25 @@ func (x *Indexer) queueRelease(removed *storedFile) {
 	x.scheduler.submitJob(job{class: reclaimClass, run: func() { x.releaseFile(removed) }})
 }
 
+// releaseFile returns the disk space first, since moves and the next build may wait for that.
 func (x *Indexer) releaseFile(removed *storedFile) {
-	byteCount := removed.GetSize()
-	_ = x.Pressure.Spend(x.context, pressure.Build, int64(byteCount/deletionCostDivisor)) // It fails only at Close.
-	if err := removed.Release(); err != nil {
+	_ = x.Pressure.Spend(x.context, pressure.Build, int64(removed.GetSize()/deletionCostDivisor)) // It fails only at Close.
+	blocks, err := removed.ReleaseDiskSpace()
+	if err != nil {
 		x.Logger.Warn("cannot close a segment file", "path", removed.path, "error", err)
 	}
-	if state := x.Pressure.GetState(); state.HasSearches && !state.IsPaging && state.Space.GetBuildBytes() >= state.Space.TotalBytes/pacedReleaseSpaceDivisor {
+	if blocks != nil {
+		x.scheduler.submitJob(job{class: unmapClass, run: func() { x.releaseMemory(blocks) }})
+	}
+}
+
+// releaseMemory waits only for the blocks that the cache has not evicted meanwhile, which bounds the files that are queued.
+func (x *Indexer) releaseMemory(blocks *blockcache.File) {
+	byteCount := blocks.GetResidentBytes()
+	if err := blocks.Close(); err != nil {
+		x.Logger.Warn("cannot free the memory of a segment file", "error", err)
+	}
+	if state := x.Pressure.GetState(); state.HasSearches && !state.IsPaging {
 		ctxtime.TrySleep(x.context, time.Duration(byteCount)*time.Second/releasedBytesPerSecond)
 	}
 }
