@@ -17,7 +17,7 @@ are those of the commit and machine that an entry describes.
 | [Build pipeline](build-pipeline.md) | What do nodes spend on a build, and who builds when a peer or the network is slow? |
 | [The worker](worker.md) | Where does a build worker's time go, and what did each change gain? |
 | [Vector kernels of the worker](worker-kernels.md) | What did AVX-512 and prefetches gain, and what is left? |
-| [Decompression](decompression.md) | Why do stored texts have a decoder beside the library's? |
+| [Decompression](decompression.md) | What would a decoder beside the library's gain for stored texts? |
 | [Remote workers](remote-workers.md) | Who builds for a copyset that searches saturate? |
 | [Workers and round trips](worker-yield.md) | Do the workers or the copies of a build delay requests, and what helps? |
 | [Indexing scheduler](indexing-scheduler.md) | How do organizations share indexing, and when is a segment file written and unmapped? |

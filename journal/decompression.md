@@ -11,14 +11,16 @@ The library spent a third of its time on the frame's tables, and 11 ns on each s
 | --- | --- |
 | S2 or Snappy | Not built: twice as fast, but a ratio of 1.8 in place of 2.6 misses the disk target. |
 | Shared entropy tables in a dictionary | Not built: the library's encoder reuses only the Huffman table, and earlier releases could not read the texts. |
-| **A decoder for one small block** (`zstdblock`) | Kept. The format is unchanged. It declines anything else, and the library then decodes the frame or reports the error. |
+| A decoder for one small block (`zstdblock`) | Built in 9891a3f2, and removed. The format was unchanged. It declined anything else, and the library then decoded the frame or reported the error. |
+| **The library** | Kept. |
 
-The cost is a second implementation of a part of RFC 8878. Tests compare it with the library on generated and on damaged frames.
+`zstdblock` saved about 0.55 ns a byte, which is 2 to 3% of a build's CPU time (estimated). But its 725 lines were a second implementation of a part of RFC 8878, on every stored text, and the project leaves
+such work to libraries. The findings below would suit a change of the library. [The third run at full size](full-size-witnesses.md) still had it.
 
 ## Result
 
 The first 10,000 bodies of the real text, alternating in one process on a busy AMD EPYC guest, took 1.90, 1.72, 1.86, 1.82 and 1.90 ns a byte with the library, and 1.00, 1.23, 1.02, 1.28 and 1.09 with `zstdblock`.
-It declined none of their 11,095 compressed blocks. Snippets use the same path, but serving was not measured. Processors without AVX2, and arm64, still use the library.
+It declined none of their 11,095 compressed blocks. Serving was not measured.
 
 | Part of a worker's profile, ns a byte | Library | `zstdblock` | What differs |
 | --- | --- | --- | --- |

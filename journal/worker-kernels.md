@@ -3,7 +3,7 @@
 ## Problem
 
 Workers took 12.5 to 14.6 ns a byte on the cluster, over half of a build's CPU time. The aim was 8, a ratio of about 0.6.
-**The ratio is 0.86 on one machine, so the aim is missed.** [The worker](worker.md) has the earlier steps.
+**The ratio is 0.86 on one machine, so the aim is missed.** That and the figures below include a decoder that was [then removed](decompression.md); without it, the ratio is about 0.93 (computed). [The worker](worker.md) has the earlier steps.
 
 ## Method
 

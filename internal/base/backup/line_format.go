@@ -57,7 +57,7 @@ func (l *lineJSON) setContent(state *pb.RegisterState) error {
 	if content == nil {
 		return nil
 	}
-	title, body, err := document.DecodeText(content.Text, nil)
+	title, body, err := document.DecodeText(content.Text, make([]byte, 0, content.TextBytes))
 	l.Op, l.Title, l.Body, l.Attributes = opPut, new(string(title)), new(string(body)), replaceNil(content.Attributes)
 	l.ContentType = document.GetContentType(content.Text)
 	return err

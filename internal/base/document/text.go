@@ -13,7 +13,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/genswitch/genswitch/internal/base/document/zstdblock"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -24,7 +23,7 @@ const (
 	digestBytes      = 16
 	blockHeaderBytes = 3
 	// maxFrameBytes bounds what a snippet has to decompress. journal/request-path.md compares sizes.
-	maxFrameBytes = zstdblock.MaxContentBytes
+	maxFrameBytes = 16 << 10
 	// A shorter body would shrink by about a tenth, and need its own Huffman table at every read.
 	maxRawBodyBytes = 255
 	// contentTypeShift is the number of bits of a text's header that hold the title's length.
@@ -52,31 +51,7 @@ var decoders = sync.Pool{New: func() any {
 	return decoder
 }}
 
-// decompressFrames leaves the frames to the library from the first one on that zstdblock declines.
 func decompressFrames(frames, output []byte) ([]byte, error) {
-	for len(frames) > 0 {
-		var header zstd.Header
-		rest, err := header.DecodeAndStrip(frames)
-		end := blockHeaderBytes + header.FirstBlock.CompressedSize
-		if err != nil || !isOneBlock(&header) || !header.FirstBlock.Compressed || !header.SingleSegment || header.DictionaryID != 0 ||
-			end > len(rest) || header.FrameContentSize > uint64(cap(output)-len(output)) {
-			return decompressWithLibrary(frames, output)
-		}
-		extended := output[:len(output)+int(header.FrameContentSize)]
-		if !zstdblock.Decode(rest[blockHeaderBytes:end], extended[len(output):]) {
-			return decompressWithLibrary(frames, output)
-		}
-		frames, output = rest[end:], extended
-	}
-	return output, nil
-}
-
-// isOneBlock reports whether a frame ends with its first block, and states its content size.
-func isOneBlock(header *zstd.Header) bool {
-	return header.HasFCS && header.FirstBlock.Last && !header.HasCheckSum
-}
-
-func decompressWithLibrary(frames, output []byte) ([]byte, error) {
 	decoder := decoders.Get().(*zstd.Decoder)
 	defer decoders.Put(decoder)
 	return decoder.DecodeAll(frames, output)
@@ -178,7 +153,7 @@ func DecodeExcerpt(compressedBody []byte, start, end int, buffer []byte) (excerp
 		if err := header.Decode(compressedBody[limit:]); err != nil {
 			return nil, 0, fmt.Errorf("frame header at offset %d of stored body: %w", limit, err)
 		}
-		if !isOneBlock(&header) {
+		if !header.HasFCS || !header.FirstBlock.Last || header.HasCheckSum {
 			limit = len(compressedBody) // The frame's end is not known without decoding it.
 			break
 		}
@@ -186,7 +161,7 @@ func DecodeExcerpt(compressedBody []byte, start, end int, buffer []byte) (excerp
 		offset += int(header.FrameContentSize)
 	}
 	// The decoder would grow buffer by one frame at a time, and copy it each time.
-	buffer = slices.Grow(buffer, min(max(offset-excerptStart, 0), MaxTextBytes)+zstdblock.PaddingBytes)
+	buffer = slices.Grow(buffer, min(max(offset-excerptStart, 0), MaxTextBytes))
 	if excerpt, err = decompressFrames(compressedBody[first:limit], buffer); err != nil {
 		return nil, 0, fmt.Errorf("decompress stored body: %w", err)
 	}

@@ -75,7 +75,7 @@ func TestDecodingDoesNotAllocateForEachFrame(t *testing.T) {
 	}
 }
 
-func TestLibraryContinuesAfterDeclinedFrame(t *testing.T) {
+func TestBodyWithARawFrameBetweenCompressedOnes(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	var expected []byte
 	// The alphabet of 256 letters gives a raw block between two compressed ones.
