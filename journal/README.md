@@ -230,6 +230,7 @@ are those of the commit and machine that an entry describes.
 | [50 million documents on 96 machines](large-runs.md) | What breaks at scale? |
 | [dabfccc8 at full size](full-size-dabfccc8.md) | Where does the time go on 100 machines, under the full load? |
 | [Spreading at full size](full-size-spreading.md) | What holds on 100 machines with spreading, tables and one round, and what stands in the way? |
+| [Witnesses at full size](full-size-witnesses.md) | Which share of the load holds through a job on 100 machines, and at which rate? |
 | [Divided generators](divided-generators.md) | How do several machines send one organization's requests without a weaker check? |
 | [Stalls of virtual machines](virtual-machine-stalls.md) | Why do the test machines lose cores, and which threads wait longest? |
 | [A quarter of the size](quarter-size-runs.md) | What limits 24 machines at the full load, and how do they take faults? |

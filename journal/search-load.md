@@ -44,7 +44,7 @@ Thresholds of 256 and 512 MiB were no better. Allowing a node no more than the l
 **The budget of copies keeps its baseline.** Copies are bursty. In each gap the node counted as idle and took the delay for the baseline, so the budget stayed at 80 to 200 MB/s.
 The baseline now rises with a time constant of 100 s, and the budget fell to 50 to 80 MB/s. Its effect on one machine was not measured.
 
-**Deleted index files are closed at 64 MiB/s** on a node that has searches, memory and disk space. That also delays the return of their disk space, by 16 s for each GiB.
+**Deleted index files are closed at 64 MiB/s** on a node that has searches, memory and disk space. That also delays the return of their disk space, by 16 s for each GiB. [Later](full-size-witnesses.md#the-stall-after-a-drop), only the memory was paced.
 
 ## Results
 

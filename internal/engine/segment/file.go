@@ -81,19 +81,20 @@ func (f *File) GetSize() int { return int(f.blocks.GetSize()) }
 // Release frees the file's memory, and its disk blocks as soon as it is deleted, without a garbage collection.
 // From then on, its segments read as corrupt. All that waits for the release of the file's other links.
 func (f *File) Release() error {
-	blocks, err := f.ReleaseDiskSpace()
-	if blocks == nil {
-		return err
-	}
-	return errors.Join(err, blocks.Close())
+	releaseMemory, err := f.ReleaseDiskSpace()
+	_, memoryErr := releaseMemory()
+	return errors.Join(err, memoryErr)
 }
 
-// ReleaseDiskSpace is Release, but leaves the memory in the cache until the caller closes blocks. That is nil while other links remain.
-func (f *File) ReleaseDiskSpace() (blocks *blockcache.File, _ error) {
+// ReleaseDiskSpace is Release, but leaves the memory in the cache until releaseMemory, which returns how much of it was still resident.
+func (f *File) ReleaseDiskSpace() (releaseMemory func() (byteCount int64, _ error), _ error) {
 	if f.isReleased.Swap(true) || f.linkCount.Add(-1) > 0 {
-		return nil, nil
+		return func() (int64, error) { return 0, nil }, nil
 	}
-	return f.blocks, f.blocks.CloseDescriptor()
+	return func() (int64, error) {
+		defer runtime.KeepAlive(f) // A collection would free the memory earlier.
+		return f.blocks.GetResidentBytes(), f.blocks.Close()
+	}, f.blocks.CloseDescriptor()
 }
 
 // Preload is blockcache.File.Preload.

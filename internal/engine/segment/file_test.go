@@ -179,6 +179,22 @@ func TestReleaseDuringReadDoesNotCrash(t *testing.T) {
 	requireCorruption(t, decodeSegment(s), s, os.ErrClosed.Error())
 }
 
+func TestMemoryOutlastsTheReleaseOfDiskSpace(t *testing.T) {
+	cache := blockcache.New()
+	file, entries, err := OpenFile(cache, writeTemporaryFile(t, encodeFile(t, Entry{"org", buildSmallSegment(t)})))
+	require.NoError(t, err)
+	require.NoError(t, decodeSegment(entries[0].Segment))
+	reference, residentBytes := weak.Make(file), cache.GetResidentBytes()
+	releaseMemory, err := file.ReleaseDiskSpace()
+	require.NoError(t, err)
+	runtime.GC()
+	require.NotNil(t, reference.Value(), "the cleanup of a collected file frees its memory")
+	byteCount, err := releaseMemory()
+	require.NoError(t, err)
+	require.Positive(t, byteCount)
+	require.Equal(t, []int64{residentBytes, 0}, []int64{byteCount, cache.GetResidentBytes()})
+}
+
 func TestFileLivesAsLongAsItsSegments(t *testing.T) {
 	path := writeTemporaryFile(t, encodeFile(t, Entry{"org", buildSmallSegment(t)}))
 	cache := blockcache.New()

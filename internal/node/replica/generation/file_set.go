@@ -14,7 +14,6 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
-	"github.com/genswitch/genswitch/internal/engine/blockcache"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 )
@@ -94,24 +93,17 @@ func (x *Indexer) queueRelease(removed *storedFile) {
 // releaseFile returns the disk space first, since moves and the next build may wait for that.
 func (x *Indexer) releaseFile(removed *storedFile) {
 	_ = x.Pressure.Spend(x.context, pressure.Build, int64(removed.GetSize()/deletionCostDivisor)) // It fails only at Close.
-	blocks, err := removed.ReleaseDiskSpace()
-	if err != nil {
-		x.Logger.Warn("cannot close a segment file", "path", removed.path, "error", err)
-	}
-	if blocks != nil {
-		x.scheduler.submitJob(job{class: unmapClass, run: func() { x.releaseMemory(blocks) }})
-	}
-}
-
-// releaseMemory waits only for the blocks that the cache has not evicted meanwhile, which bounds the files that are queued.
-func (x *Indexer) releaseMemory(blocks *blockcache.File) {
-	byteCount := blocks.GetResidentBytes()
-	if err := blocks.Close(); err != nil {
-		x.Logger.Warn("cannot free the memory of a segment file", "error", err)
-	}
-	if state := x.Pressure.GetState(); state.HasSearches && !state.IsPaging {
-		ctxtime.TrySleep(x.context, time.Duration(byteCount)*time.Second/releasedBytesPerSecond)
-	}
+	releaseMemory, diskErr := removed.ReleaseDiskSpace()
+	x.scheduler.submitJob(job{class: unmapClass, run: func() {
+		byteCount, memoryErr := releaseMemory()
+		if err := errors.Join(diskErr, memoryErr); err != nil {
+			x.Logger.Warn("cannot close a segment file", "path", removed.path, "error", err)
+		}
+		// Blocks that the cache has evicted meanwhile cause no wait, which bounds the queue.
+		if state := x.Pressure.GetState(); state.HasSearches && !state.IsPaging {
+			ctxtime.TrySleep(x.context, time.Duration(byteCount)*time.Second/releasedBytesPerSecond)
+		}
+	}})
 }
 
 // openFiles returns the files on disk, newest first. It deletes incomplete and damaged files, whose
