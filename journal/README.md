@@ -177,6 +177,7 @@ are those of the commit and machine that an entry describes.
 | [Deployment](deployment.md) | What of the container file and the systemd units has run? |
 | [Copysets](copysets.md) | How does a default cluster split and place an unknown corpus? |
 | [Hundreds of routers](many-routers.md) | What grows with routers times nodes? |
+| [Indexes larger than memory](dense-profile.md) | What does a paging node read for a search and for a build, and what must the format change? |
 | [Memory budget](memory-budget.md) | How should a node divide its memory? |
 | [Import from OpenSearch](opensearch-import.md) | How does it resume while the index changes? |
 | [Backup repositories](repositories.md) | How do backups reach object storage, forget an erased organization, and feed a standby? |
