@@ -66,11 +66,12 @@ The first 4 s of traffic, on cold nodes and connections, had a p99 of 0.7 to 1.0
 Nodes were meant to [free a dropped generation at 64 MiB/s](search-load.md), but only while a quarter of the disk was free for builds, so that the next build would not wait for the space. These disks never had that quarter.
 A node now closes the files at once, which returns the space, and paces only the memory. Does that remove the stall? Two clusters of three machines, each with a machine's data of `large`, ran the two versions at the same time.
 
-| p99 in ms, at half of the load | Before the build | 20 s after the first drop | The next 45 s | 20 s after the second drop |
+| p99 in ms at half of the load, as old; new | Before the build | 20 s after the first drop | The next 45 s | 20 s after the second drop |
 | --- | --- | --- | --- | --- |
-| Plain round trip: old; new | 26; 19 | 61; 30 | 15; 6 | 51; 35 |
-| Revocations | 53; 27 | 100; 39 | 24; 14 | 76; 53 |
-| Queries | 24; 17 | 22; 21 | 18; 12 | 24; 22 |
+| First attempt: plain round trip | 26; 19 | 61; 30 | 15; 6 | 51; 35 |
+| **Second attempt: plain round trip** | 14; 10 | **42; 11** | 18; 14 | **52; 5** |
+| Revocations | 45; 108 | 86; 28 | 43; 28 | 115; 17 |
+| Queries | 23; 37 | 24; 18 | 23; 18 | 33; 15 |
 
-**It does not remove it.** The round trips are shorter, but that cluster's were shorter at other times too, and three machines show no harm to queries. So the gain is unproven, and something besides the cache's memory may cause the stall.
-The change stays because it deletes the exception, and returns the space at once on every disk.
+The first attempt kept only the file's blocks until their turn, so the next garbage collection freed them all with the file. In the second, a node's memory fell from 9.0 to 5.3 GB within 55 s, against 5 s before, and the stall was gone.
+The disk space had returned within 5 s in both versions. The old cluster's machines became slower late in that run. **This has not run at full size.**
