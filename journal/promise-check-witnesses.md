@@ -49,7 +49,7 @@ Suspicions that the code refuted: a reader with an old disk (its proof needs eve
 
 ## Seeds
 
-Each run has 0.5 to 1.1 million checks. Two ran at a time on three cores of a busy machine. The last digit selects the faults: 0 mixed, 1 old disks, 2 the upgrade from dabfccc8, 3 growth, 4 latencies, 5 power losses, 6 copied disks, 7 builds, 8 lost majorities, 9 replaced nodes.
+Each run has 0.3 to 1.1 million checks. Two ran at a time on three cores of a busy machine, and the last ten together at a load average of up to 265 on 32 cores. The last digit selects the faults: 0 mixed, 1 old disks, 2 the upgrade from dabfccc8, 3 growth, 4 latencies, 5 power losses, 6 copied disks, 7 builds, 8 lost majorities, 9 replaced nodes.
 
 | Commit | Seeds | Result |
 | --- | --- | --- |
@@ -60,6 +60,7 @@ Each run has 0.5 to 1.1 million checks. Two ran at a time on three cores of a bu
 | c0455cef | 210 to 212, 217 | All but 212 failed: alarm A |
 | 45246b00 | 227 | Passed |
 | 40137e7c | 300 to 309 | No wrong answer. Time bounds: C in 302, D in 306 and 309, E in 301 |
+| 6c536684 | 310 to 319 | 313 failed: alarm F. No wrong answer. 14 violations of time bounds in seven seeds: 13 by pages of the feed, like D and E but after up to 24 s, and one by a split during three successive faults |
 
 | Alarm | Diagnosis |
 | --- | --- |
@@ -68,6 +69,7 @@ Each run has 0.5 to 1.1 million checks. Two ran at a time on three cores of a bu
 | C: a bulk request ran for 12 s, until its router stopped | The checker's: the API allows 30 s. |
 | D: a page of the feed got 503 after 11.4 and 11.6 s | Successive faults, as in the known issue `feed_page_waits_for_silent_partition`. |
 | E: the same after 12.4 s, with every node up | Open. Pages took 6 to 11 s on the starved cores, and the partition had just moved a replica. Inferred: after its first 8 s, a page ends at one failed call if an earlier lookup of that leader has failed. |
+| F: a bulk line was `superseded_by_later_line` without a fault | The checker's, which allowed a repetition only during faults. The results were true, and the partition split 60 ms after the write. |
 | A stale answer lacked a document whose attributes were written during the search | The checker's: a stale answer may omit a document with a recent write. |
 | A cutover waited for 60 s | Only with a planted node that never ends a verification. The round for a generation that is not ready probably waits for it. |
 
@@ -82,6 +84,7 @@ Every test that was changed or deleted since 1add6cef was compared with its repl
 | `TestRowOfUsualColumnNamesIsADocument` | Weaker: all nine rows got `--single-header`, which five need. Each now has its expected result without the flag. |
 | Scores with a profile's statistics | As strict as noise allows. The statistics must fit the counts, and a table must be equal in all answers. |
 | `TestExpandedQueriesAgree…`, the script of `trust-guessed-user`, the cases `import_takes_unlisted_header_for_row` and `interrupted_copy_keeps_replica_indexing` | As strict. The first case still fails with dabfccc8. |
+| `TestExportUnderLoadRestoresStateAtItsEnd` | As strict as separate secrets allow: both clusters must equal the reference in all matches. |
 | The planner's busiest node, 1.2 to 1.3 times the mean, and its mean number of peers, 3 to 4 | Weaker, and not restored: concurrent moves and early splits changed the placements. |
 | A search's profile | It accepts witnesses, so a run may check no barrier's duration. Not restored. |
-| Tests of the result cache, chunk lists, warm-up searches, the scheduler's polls and its share for indexing, and the home partition's own tokens | Deleted with their mechanisms. |
+| Tests of the result cache, chunk lists, warm-up searches, the decoder of zstd, the scheduler's polls and its share for indexing, and the home partition's own tokens | Deleted with their mechanisms. |
