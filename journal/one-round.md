@@ -27,7 +27,7 @@ A build with switches drew the variant at random for each query, so all variants
 
 Home first saves calls, and no latency. The further rounds here are mostly probes, and precede the second fix below.
 
-| Bench box, `uneven`, 12 nodes, 300,000 documents, 900 queries a second; median of 3 runs, 3,000 queries each | p50 (range), ms | p99 range, ms | Rounds | Calls | Barriers | Search, ms | Confirmation, ms |
+| An idle machine, `uneven`, 12 nodes, 300,000 documents, 900 queries a second; median of 3 runs, 3,000 queries each | p50 (range), ms | p99 range, ms | Rounds | Calls | Barriers | Search, ms | Confirmation, ms |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | No table, no digests of uncommitted entries (separate runs) | 16.0 (14.8–31.4) | 47–143 | 2.28 | 8.2 | 9.1 | 2.53 | 1.34 |
 | The earlier rounds | 16.1 (15.5–17.5) | 60–109 | 2.31 | 8.0 | 9.2 | 2.75 | 1.22 |

@@ -41,7 +41,7 @@ passed a barrier, the longest stage of the slowest queries. Two causes are fixed
 | The router also backed off when a node had chosen a barrier itself. That outlasted the replica's lateness, and covered the whole node. | In the logs of slow searches, four of five calls with a barrier had no witness. | Only refusals count. On `uneven`, calls without witnesses fell from 5.3% to 1.5–1.7% (one run before, two after). |
 | A member that became awaited during a confirmation was not asked for that entry, and so was skipped again. | Four tests failed in 20 to 40% of their runs on many cores. | It is asked at once. |
 
-| Bench box, `uneven`, 120,000 documents, 900 queries a second; ranges, ms | Runs | p50 | p99 | The largest organization's p99 | Revocation p99 |
+| An idle machine, `uneven`, 120,000 documents, 900 queries a second; ranges, ms | Runs | p50 | p99 | The largest organization's p99 | Revocation p99 |
 | --- | --- | --- | --- | --- | --- |
 | Barriers | 6 | 9.2–9.9 | 48–60 | 62–78 | 48–59 |
 | Witnesses | 3 | 6.6–6.8 | 71–73 | 87–88 | 64–70 |
