@@ -43,6 +43,23 @@ Wrong guesses: the length of the directory's name, the start time of the process
 
 Scripts detect all injected defects that have one. Random faults are less sure. Of seeds 1 to 20, with `-bugs`, all detected `skip-read-barrier`, and 9 `trust-guessed-user`. The other defects were not measured that way.
 
+## Seeds with witnesses, staged snapshots and delegated builds
+
+A seed that leaves 7 after division by 8 ran `TestSimulatedCopySurvivesAFault`, and any other `TestSimulatedFaultsBreakNoPromise`. **None failed.**
+
+| Commit | Seeds | Random faults: seeds | Virtual minutes | Interrupted copies: seeds | Virtual minutes |
+| --- | --- | --- | --- | --- | --- |
+| 4eef9f0e | 2000 to 2609 | 534 | 353 | 76 | 27 |
+| f8af829d | 4000 to 4442 | 388 | 256 | 55 | 19 |
+| 83f70af0 | 5000 to 5448, 6000 to 6277 | 637 | 430 | 90 | 32 |
+| 5bb50389 | 7000 to 7259 | 228 | 158 | 32 | 11 |
+| Total | | 1,787 | 1,196 | 253 | 89 |
+
+These 1,285 minutes took 30 minutes on the idle time of 32 shared cores, so the goal of 10,000 is not met. At that rate, it needs about 4 hours (an extrapolation). Seeds from 8000 are unused.
+
+Two tests on real processes had become wrong meanwhile, and were replaced. `interrupted_copy_keeps_replica_indexing` never reached its trigger, because a staged index directory appears with complete files.
+`TestExportUnderLoadRestoresStateAtItsEnd` required equal scores in two clusters, whose [noise](score-noise.md) differs. It failed 11 of 24 runs, and its replacement none of 24.
+
 ## Cost
 
 Figures are CPU time on a shared machine with a load average of 30 to 120.
