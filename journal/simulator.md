@@ -55,7 +55,7 @@ A seed that leaves 7 after division by 8 ran `TestSimulatedCopySurvivesAFault`, 
 | 5bb50389 | 7000 to 7259 | 228 | 158 | 32 | 11 |
 | Total | | 1,787 | 1,196 | 253 | 89 |
 
-These 1,285 minutes took 30 minutes on the idle time of 32 shared cores, so the goal of 10,000 is not met. At that rate, it needs about 4 hours (an extrapolation). Seeds from 8000 are unused.
+These 1,285 minutes took 30 minutes on 32 cores that other work shared, so the goal of 10,000 is not met. At that rate, it needs about 4 hours (an extrapolation). Seeds from 8000 are unused.
 
 Two tests on real processes had become wrong meanwhile, and were replaced. `interrupted_copy_keeps_replica_indexing` never reached its trigger, because a staged index directory appears with complete files.
 `TestExportUnderLoadRestoresStateAtItsEnd` required equal scores in two clusters, whose [noise](score-noise.md) differs. It failed 11 of 24 runs, and its replacement none of 24.
