@@ -13,6 +13,8 @@ linters:
       forbid:
         - pattern: ^synctest\.Test$
           msg: call fakeclock.RunTest, which does not crash the race detector
+        - pattern: \.SingleDelete$
+          msg: call Delete, since Pebble panics if a compaction meets a damaged block after a single delete
 
 formatters:
   enable:

@@ -84,5 +84,8 @@ for tombstone density, and was compacted down to the last level at once: 15 of 3
 | Twice the memtable | 103 | 13.3 |
 | Twice the threshold of level 0 | 106 | 15.1 |
 
+**`SingleDelete` was later removed.** A chaos test crashed a node whose compaction met a damaged block just after an elided single delete: Pebble 2.1.7 panics there (`skipDueToSingleDeleteElision`).
+A table of 20,000 keys with one damaged block reproduces that when all are deleted with `SingleDelete`, and returns the error with `Delete`. A lint rule now forbids the call. The cost was not measured again.
+
 I had expected the memtable's size to matter most. The second row also had read-triggered compactions off, of which no run had any. Its cost is that tombstones stay until an ordinary compaction, and a scan steps over them.
 The disk's size and the time of a read varied more between runs than between rows. On nine machines under the live load, apply was 6% of a node's CPU time, and the read of the register 2.3 of those points. That read is unchanged.

@@ -86,8 +86,7 @@ func (s *Store) SweepTexts(cutoff time.Time) error {
 		var textBytes int64
 		for _, item := range items {
 			textBytes += int64(item.textBytes)
-			// A garbage key is set once, so its deletion needs no tombstone in the tables. A relocation sets a text key again.
-			err = errors.Join(err, batch.Delete(item.key.encode(tableTexts), nil), batch.SingleDelete(item.key.encode(tableGarbage), nil))
+			err = errors.Join(err, batch.Delete(item.key.encode(tableTexts), nil), batch.Delete(item.key.encode(tableGarbage), nil))
 		}
 		if err = errors.Join(err, s.commitBatch(batch), batch.Close()); err != nil {
 			return err
