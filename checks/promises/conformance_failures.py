@@ -1,5 +1,6 @@
 """Conformance under single, scripted failures. It needs five nodes, so that a partition can lose its majority alone."""
 
+import functools
 import random
 import shutil
 import signal
@@ -91,7 +92,14 @@ def check_interrupted_build(session: Session) -> None:
         session.expect_response("POST", "/v1/orgs/large/split", {"partitions": version})
     wait_until_ready(session, "g3")
     request: Json = {"query": "vpn tokens", "limit": 100, "filter": {"sample": 0}, "snippets": False}
+
+    def has_current_table(generation: str) -> bool:
+        page = session.search_documents("large", **request, generation=generation, profile=True)
+        return Query(generation, request).accepts_statistics(page["profile"]["statistics"], documents)
+
     for generation in ("g1", "g3"):
+        # The nodes can have been killed before they replaced a table from early in the load, for which they have about 10 s.
+        wait_until(f"current table of {generation}", functools.partial(has_current_table, generation))
         query = Query(generation, request)
         for _ in range(3):
             page = session.search_documents("large", **request, generation=generation, profile=True)
