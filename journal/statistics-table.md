@@ -60,7 +60,8 @@ The table loses at most 0.4%, also when it is outdated. A sample of 350 loses 0.
 ## Checking estimates
 
 A conformance check once saw tables of about 6,000 documents for an organization of 16,000. Both had been written within a millisecond, at the size of the load's second request, and all nodes were then killed twice.
-I infer that the searches came before the next check of the tables. The test had assumed an immediate replacement, and now waits for one before its unchanged comparisons.
+The searches came before the replacement, which took 3.3 to 3.8 s after the restart in two reproductions. The test had assumed an immediate one, and now waits up to 15 s before its unchanged comparisons.
+Those reproductions also showed a defect. Just after a split, the index still counts documents that have moved, and scaling them by the new share of the keys gave up to 1.8 times the true count for 10 s. The share now follows the catalog's count.
 
 A reference cannot recompute a sampled table, so a profiled search reports the values that it used, and the reference scores with them. The checker also requires that all answers agree on each table,
 that later pages use the first page's values, and that mean lengths and the median frequent term are within a factor of 1.5 of the true counts. A search that reports no table must equal the exact counts.

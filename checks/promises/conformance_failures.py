@@ -1,6 +1,5 @@
 """Conformance under single, scripted failures. It needs five nodes, so that a partition can lose its majority alone."""
 
-import functools
 import random
 import shutil
 import signal
@@ -97,9 +96,9 @@ def check_interrupted_build(session: Session) -> None:
         page = session.search_documents("large", **request, generation=generation, profile=True)
         return Query(generation, request).accepts_statistics(page["profile"]["statistics"], documents)
 
+    # The nodes can have been killed before they replaced a table from early in the load, for which they have about 10 s.
+    wait_until("current tables", lambda: has_current_table("g1") and has_current_table("g3"), timeout_seconds=15)
     for generation in ("g1", "g3"):
-        # The nodes can have been killed before they replaced a table from early in the load, for which they have about 10 s.
-        wait_until(f"current table of {generation}", functools.partial(has_current_table, generation))
         query = Query(generation, request)
         for _ in range(3):
             page = session.search_documents("large", **request, generation=generation, profile=True)

@@ -137,10 +137,11 @@ func (t *Table) sampleIndex(ctx context.Context) (*pb.StatisticsTable, error) {
 	}
 	defer view.Release()
 	// The index may be behind a bulk load, and a split since ListTables has changed keyShare.
-	if indexedCount := int64(view.Index.CountDocuments()); 4*indexedCount < 3*t.view.Size.DocumentCount {
+	indexedCount := int64(view.Index.CountDocuments())
+	if 4*indexedCount < 3*t.view.Size.DocumentCount {
 		return nil, fmt.Errorf("the index has %d of %d documents", indexedCount, t.view.Size.DocumentCount)
 	}
-	table, err := view.Index.BuildStatisticsTable(t.keyShare, search.DeriveNoiseKey(t.secret, t.Org), new(pressure.Yielder).Yield)
+	table, err := view.Index.BuildStatisticsTable(estimateIndexedShare(t.keyShare, indexedCount, t.view.Size.DocumentCount), search.DeriveNoiseKey(t.secret, t.Org), new(pressure.Yielder).Yield)
 	if err != nil {
 		// No query reads a generation that is not ready, so nothing else may find its damaged segment.
 		t.index.ReportIndexError(t.org, err)
@@ -148,4 +149,9 @@ func (t *Table) sampleIndex(ctx context.Context) (*pb.StatisticsTable, error) {
 	}
 	table.TextRevision = uint64(view.Catalog.TextRevision)
 	return table, nil
+}
+
+// estimateIndexedShare returns the fraction of an organization that an index has. Just after a split, it still counts documents that the catalog has lost.
+func estimateIndexedShare(keyShare float64, indexedCount, catalogCount int64) float64 {
+	return min(1, keyShare*max(1, float64(indexedCount)/float64(max(catalogCount, 1))))
 }
