@@ -1,4 +1,4 @@
-// Package document encodes a document's title and body. A router compresses them once, and they
+// Package document encodes a document's title, body and sections. A router compresses them once, and they
 // stay compressed in the log, the store and snapshots.
 package document
 
@@ -16,7 +16,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// MaxTextBytes limits the length of a title plus its body.
+// MaxTextBytes limits the length of a title plus its body and sections.
 const MaxTextBytes = 8 << 20
 
 const (
@@ -28,6 +28,8 @@ const (
 	maxRawBodyBytes = 255
 	// contentTypeShift is the number of bits of a text's header that hold the title's length.
 	contentTypeShift = 24
+	// sectionsFlag follows the content type. A release without sections rejects it as an unknown content type.
+	sectionsFlag = 1 << (contentTypeShift + 2)
 )
 
 var errMalformedText = errors.New("stored text has a malformed title length")
@@ -65,10 +67,28 @@ func EncodeContent(title, body, attributes []byte) *pb.Content {
 // EncodeTypedContent builds a content register value. The title stays uncompressed, so that a hit
 // without a snippet needs no decompression:
 //
-//	uvarint (content type << 24 | title length) | title | zstd frames of the body (none for an empty body)
-func EncodeTypedContent(title, body []byte, contentType ContentType, attributes []byte) *pb.Content {
-	text := make([]byte, 0, binary.MaxVarintLen32+len(title)+len(body)/2+32)
-	text = append(appendHeader(text, title, contentType), title...)
+//	uvarint (has sections << 26 | content type << 24 | title length) | title | sections, if any | zstd frames of the body
+//
+// sections must be sorted by name, and number at most MaxSectionCount.
+func EncodeTypedContent(title, body []byte, contentType ContentType, attributes []byte, sections ...Section) *pb.Content {
+	textBytes := len(title) + len(body)
+	for _, section := range sections {
+		textBytes += len(section.Text)
+	}
+	text := make([]byte, 0, binary.MaxVarintLen32+(len(title)+textBytes)/2+32)
+	if text = append(appendHeader(text, title, contentType, sections), title...); len(sections) > 0 {
+		text = appendSections(text, sections)
+	}
+	return &pb.Content{
+		Text:       appendFrames(text, body),
+		TextBytes:  uint32(textBytes),
+		TextDigest: DigestText(title, body, contentType, sections...),
+		Attributes: attributes,
+	}
+}
+
+// appendFrames compresses body, which has no frames if it is empty.
+func appendFrames(text, body []byte) []byte {
 	switch {
 	case len(body) == 0:
 	case len(body) <= maxRawBodyBytes:
@@ -81,29 +101,33 @@ func EncodeTypedContent(title, body []byte, contentType ContentType, attributes 
 			text = encoder.EncodeAll(part, text)
 		}
 	}
-	return &pb.Content{
-		Text:       text,
-		TextBytes:  uint32(len(title) + len(body)),
-		TextDigest: DigestText(title, body, contentType),
-		Attributes: attributes,
-	}
+	return text
 }
 
-func appendHeader(output, title []byte, contentType ContentType) []byte {
-	return binary.AppendUvarint(output, uint64(contentType)<<contentTypeShift|uint64(len(title)))
+func appendHeader(output, title []byte, contentType ContentType, sections []Section) []byte {
+	header := uint64(contentType)<<contentTypeShift | uint64(len(title))
+	if len(sections) > 0 {
+		header |= sectionsFlag
+	}
+	return binary.AppendUvarint(output, header)
 }
 
 // GetContentType returns that of an encoded text which DecodeTitle accepts.
 func GetContentType(text []byte) ContentType {
 	header, _ := binary.Uvarint(text)
-	return ContentType(header >> contentTypeShift)
+	return ContentType(header &^ sectionsFlag >> contentTypeShift)
 }
 
 // DigestText returns pb.Content.TextDigest.
-func DigestText(title, body []byte, contentType ContentType) []byte {
+func DigestText(title, body []byte, contentType ContentType, sections ...Section) []byte {
 	digest := sha256.New()
-	digest.Write(appendHeader(make([]byte, 0, binary.MaxVarintLen32), title, contentType))
+	digest.Write(appendHeader(make([]byte, 0, binary.MaxVarintLen32), title, contentType, sections))
 	digest.Write(title)
+	for index, section := range sections {
+		prefix := appendSized([]byte{byte(len(sections) - index)}, []byte(section.Name))
+		digest.Write(binary.AppendUvarint(prefix, uint64(len(section.Text))))
+		digest.Write(section.Text)
+	}
 	digest.Write(body)
 	return digest.Sum(nil)[:digestBytes]
 }
@@ -117,14 +141,26 @@ func appendRawFrame(output, body []byte) []byte {
 	return append(output, body...)
 }
 
-// DecodeTitle returns the title of an encoded text, as a subslice, and the compressed body.
+// DecodeTitle returns the title of an encoded text, as a subslice, and the compressed body. Neither has any section.
 func DecodeTitle(text []byte) (title, compressedBody []byte, err error) {
+	title, _, compressedBody, err = splitText(text)
+	return title, compressedBody, err
+}
+
+func splitText(text []byte) (title, sections, compressedBody []byte, _ error) {
 	header, start := binary.Uvarint(text)
 	length := header % (1 << contentTypeShift)
-	if start <= 0 || header>>contentTypeShift > uint64(HTML) || length > uint64(len(text)-start) {
-		return nil, nil, errMalformedText
+	if start <= 0 || header&^sectionsFlag>>contentTypeShift > uint64(HTML) || length > uint64(len(text)-start) {
+		return nil, nil, nil, errMalformedText
 	}
-	return text[start : start+int(length)], text[start+int(length):], nil
+	title, compressedBody = text[start:start+int(length)], text[start+int(length):]
+	if header&sectionsFlag != 0 {
+		var isValid bool
+		if sections, compressedBody, isValid = cutSized(compressedBody); !isValid {
+			return nil, nil, nil, errMalformedSections
+		}
+	}
+	return title, sections, compressedBody, nil
 }
 
 // DecodeText returns the title of an encoded text, as a subslice, and its body, appended to

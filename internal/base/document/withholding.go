@@ -1,8 +1,6 @@
 package document
 
 import (
-	"slices"
-
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/withholding"
 )
@@ -60,15 +58,4 @@ func GetACLEpoch(operation *pb.Operation) uint64 {
 		return operation.Epoch
 	}
 	return operation.AclEpoch
-}
-
-// NarrowsLists reports whether stored, which may be nil, has readers, and incoming drops one of its allow list or adds to its deny list.
-func NarrowsLists(stored, incoming *pb.ACL) bool {
-	hasOther := func(list, sorted []string) bool {
-		return slices.ContainsFunc(list, func(principal string) bool {
-			_, isFound := slices.BinarySearch(sorted, principal)
-			return !isFound
-		})
-	}
-	return len(stored.GetAllow()) > 0 && (hasOther(stored.Allow, incoming.GetAllow()) || hasOther(incoming.GetDeny(), stored.Deny))
 }

@@ -125,9 +125,9 @@ func (OperationKind) EnumDescriptor() ([]byte, []int) {
 // The value of a document's content register.
 type Content struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Title and body, compressed by document.EncodeContent.
+	// Title, body and sections, compressed by document.EncodeTypedContent.
 	Text []byte `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
-	// The uncompressed length of title plus body.
+	// Their uncompressed length.
 	TextBytes  uint32 `protobuf:"varint,2,opt,name=text_bytes,json=textBytes,proto3" json:"text_bytes,omitempty"`
 	TextDigest []byte `protobuf:"bytes,3,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
 	// The canonical encoding of package attribute: equal JSON values have equal bytes.
@@ -194,15 +194,17 @@ func (x *Content) GetAttributes() []byte {
 	return nil
 }
 
-// The value of a document's ACL register. Both lists are sorted and have no duplicates.
+// The value of a document's ACL register. All lists are sorted and have no duplicates.
 type ACL struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Allow   []string               `protobuf:"bytes,2,rep,name=allow,proto3" json:"allow,omitempty"`
 	Deny    []string               `protobuf:"bytes,3,rep,name=deny,proto3" json:"deny,omitempty"`
 	// Only in the store, in place of large lists: the SHA-256 and the size of their row.
-	ListsDigest   []byte `protobuf:"bytes,4,opt,name=lists_digest,json=listsDigest,proto3" json:"lists_digest,omitempty"`
-	ListsBytes    uint32 `protobuf:"varint,5,opt,name=lists_bytes,json=listsBytes,proto3" json:"lists_bytes,omitempty"`
+	ListsDigest []byte `protobuf:"bytes,4,opt,name=lists_digest,json=listsDigest,proto3" json:"lists_digest,omitempty"`
+	ListsBytes  uint32 `protobuf:"varint,5,opt,name=lists_bytes,json=listsBytes,proto3" json:"lists_bytes,omitempty"`
+	// From cluster version 3. Sorted by name. No user reads a section of the text that is absent here.
+	Sections      []*SectionACL `protobuf:"bytes,6,rep,name=sections,proto3" json:"sections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +272,74 @@ func (x *ACL) GetListsBytes() uint32 {
 		return x.ListsBytes
 	}
 	return 0
+}
+
+func (x *ACL) GetSections() []*SectionACL {
+	if x != nil {
+		return x.Sections
+	}
+	return nil
+}
+
+// The readers of a section are those readers of its document who also pass these lists.
+type SectionACL struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Allow         []string               `protobuf:"bytes,2,rep,name=allow,proto3" json:"allow,omitempty"`
+	Deny          []string               `protobuf:"bytes,3,rep,name=deny,proto3" json:"deny,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SectionACL) Reset() {
+	*x = SectionACL{}
+	mi := &file_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SectionACL) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SectionACL) ProtoMessage() {}
+
+func (x *SectionACL) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SectionACL.ProtoReflect.Descriptor instead.
+func (*SectionACL) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SectionACL) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SectionACL) GetAllow() []string {
+	if x != nil {
+		return x.Allow
+	}
+	return nil
+}
+
+func (x *SectionACL) GetDeny() []string {
+	if x != nil {
+		return x.Deny
+	}
+	return nil
 }
 
 // One validated client write.
@@ -352,7 +422,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_record_proto_msgTypes[2]
+	mi := &file_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +434,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[2]
+	mi := &file_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +447,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{2}
+	return file_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Operation) GetKind() OperationKind {
@@ -644,7 +714,7 @@ type StatisticsTable struct {
 
 func (x *StatisticsTable) Reset() {
 	*x = StatisticsTable{}
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +726,7 @@ func (x *StatisticsTable) String() string {
 func (*StatisticsTable) ProtoMessage() {}
 
 func (x *StatisticsTable) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +739,7 @@ func (x *StatisticsTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticsTable.ProtoReflect.Descriptor instead.
 func (*StatisticsTable) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{3}
+	return file_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StatisticsTable) GetIndexId() uint64 {
@@ -764,7 +834,7 @@ type RefusedEdit struct {
 
 func (x *RefusedEdit) Reset() {
 	*x = RefusedEdit{}
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +846,7 @@ func (x *RefusedEdit) String() string {
 func (*RefusedEdit) ProtoMessage() {}
 
 func (x *RefusedEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +859,7 @@ func (x *RefusedEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedEdit.ProtoReflect.Descriptor instead.
 func (*RefusedEdit) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{4}
+	return file_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RefusedEdit) GetVersion() int64 {
@@ -839,7 +909,7 @@ type RepairState struct {
 
 func (x *RepairState) Reset() {
 	*x = RepairState{}
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +921,7 @@ func (x *RepairState) String() string {
 func (*RepairState) ProtoMessage() {}
 
 func (x *RepairState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +934,7 @@ func (x *RepairState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairState.ProtoReflect.Descriptor instead.
 func (*RepairState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{5}
+	return file_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RepairState) GetEpoch() uint64 {
@@ -916,7 +986,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +998,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1011,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fence) GetVersion() int64 {
@@ -980,7 +1050,7 @@ type VersionBounds struct {
 
 func (x *VersionBounds) Reset() {
 	*x = VersionBounds{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1062,7 @@ func (x *VersionBounds) String() string {
 func (*VersionBounds) ProtoMessage() {}
 
 func (x *VersionBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1075,7 @@ func (x *VersionBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionBounds.ProtoReflect.Descriptor instead.
 func (*VersionBounds) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VersionBounds) GetAwaitedVersion() int64 {
@@ -1048,7 +1118,7 @@ type RegisterState struct {
 
 func (x *RegisterState) Reset() {
 	*x = RegisterState{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1130,7 @@ func (x *RegisterState) String() string {
 func (*RegisterState) ProtoMessage() {}
 
 func (x *RegisterState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1143,7 @@ func (x *RegisterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterState.ProtoReflect.Descriptor instead.
 func (*RegisterState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegisterState) GetContent() *ContentState {
@@ -1139,7 +1209,7 @@ type ContentState struct {
 
 func (x *ContentState) Reset() {
 	*x = ContentState{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1221,7 @@ func (x *ContentState) String() string {
 func (*ContentState) ProtoMessage() {}
 
 func (x *ContentState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1234,7 @@ func (x *ContentState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentState.ProtoReflect.Descriptor instead.
 func (*ContentState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ContentState) GetVersion() int64 {
@@ -1200,7 +1270,7 @@ type AttributesState struct {
 
 func (x *AttributesState) Reset() {
 	*x = AttributesState{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1282,7 @@ func (x *AttributesState) String() string {
 func (*AttributesState) ProtoMessage() {}
 
 func (x *AttributesState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1295,7 @@ func (x *AttributesState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributesState.ProtoReflect.Descriptor instead.
 func (*AttributesState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AttributesState) GetVersion() int64 {
@@ -1253,7 +1323,7 @@ type ACLState struct {
 
 func (x *ACLState) Reset() {
 	*x = ACLState{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1335,7 @@ func (x *ACLState) String() string {
 func (*ACLState) ProtoMessage() {}
 
 func (x *ACLState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1348,7 @@ func (x *ACLState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ACLState.ProtoReflect.Descriptor instead.
 func (*ACLState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ACLState) GetAcl() *ACL {
@@ -1307,7 +1377,7 @@ type MembershipState struct {
 
 func (x *MembershipState) Reset() {
 	*x = MembershipState{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1389,7 @@ func (x *MembershipState) String() string {
 func (*MembershipState) ProtoMessage() {}
 
 func (x *MembershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1402,7 @@ func (x *MembershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
 func (*MembershipState) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MembershipState) GetVersion() int64 {
@@ -1370,7 +1440,7 @@ type PastWrite struct {
 
 func (x *PastWrite) Reset() {
 	*x = PastWrite{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1452,7 @@ func (x *PastWrite) String() string {
 func (*PastWrite) ProtoMessage() {}
 
 func (x *PastWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1465,7 @@ func (x *PastWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWrite.ProtoReflect.Descriptor instead.
 func (*PastWrite) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PastWrite) GetVersion() int64 {
@@ -1446,7 +1516,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1528,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1541,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Repair) GetCount() int64 {
@@ -1531,7 +1601,7 @@ type RepairInterval struct {
 
 func (x *RepairInterval) Reset() {
 	*x = RepairInterval{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1613,7 @@ func (x *RepairInterval) String() string {
 func (*RepairInterval) ProtoMessage() {}
 
 func (x *RepairInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1626,7 @@ func (x *RepairInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairInterval.ProtoReflect.Descriptor instead.
 func (*RepairInterval) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RepairInterval) GetCount() int64 {
@@ -1617,7 +1687,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1699,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1712,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Generation) GetId() uint64 {
@@ -1736,7 +1806,7 @@ type IndexUse struct {
 
 func (x *IndexUse) Reset() {
 	*x = IndexUse{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1818,7 @@ func (x *IndexUse) String() string {
 func (*IndexUse) ProtoMessage() {}
 
 func (x *IndexUse) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1831,7 @@ func (x *IndexUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexUse.ProtoReflect.Descriptor instead.
 func (*IndexUse) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IndexUse) GetId() uint64 {
@@ -1802,7 +1872,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1884,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1897,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Route) GetEpoch() uint64 {
@@ -1885,7 +1955,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1967,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1980,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Pin) GetGenerationId() uint64 {
@@ -1948,7 +2018,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2030,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2043,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Rollout) GetGenerationId() uint64 {
@@ -2033,7 +2103,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2115,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2128,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Configuration) GetRevision() uint64 {
@@ -2149,7 +2219,7 @@ type MapOrigin struct {
 
 func (x *MapOrigin) Reset() {
 	*x = MapOrigin{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2231,7 @@ func (x *MapOrigin) String() string {
 func (*MapOrigin) ProtoMessage() {}
 
 func (x *MapOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2244,7 @@ func (x *MapOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOrigin.ProtoReflect.Descriptor instead.
 func (*MapOrigin) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MapOrigin) GetVersion() uint64 {
@@ -2203,7 +2273,7 @@ type MapBranch struct {
 
 func (x *MapBranch) Reset() {
 	*x = MapBranch{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2285,7 @@ func (x *MapBranch) String() string {
 func (*MapBranch) ProtoMessage() {}
 
 func (x *MapBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2298,7 @@ func (x *MapBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapBranch.ProtoReflect.Descriptor instead.
 func (*MapBranch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MapBranch) GetFirstVersion() uint64 {
@@ -2257,7 +2327,7 @@ type RecentRevocations struct {
 
 func (x *RecentRevocations) Reset() {
 	*x = RecentRevocations{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2339,7 @@ func (x *RecentRevocations) String() string {
 func (*RecentRevocations) ProtoMessage() {}
 
 func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2352,7 @@ func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentRevocations.ProtoReflect.Descriptor instead.
 func (*RecentRevocations) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecentRevocations) GetBaseRevision() uint64 {
@@ -2309,7 +2379,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2391,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2404,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Revocation) GetTokenId() string {
@@ -2384,7 +2454,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2466,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2479,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Record) GetOutvotedNodeIds() []uint64 {
@@ -2524,7 +2594,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2606,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2619,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Split) GetChildId() uint32 {
@@ -2612,7 +2682,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2694,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2707,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Ancestor) GetPartitionId() uint32 {
@@ -2667,7 +2737,7 @@ type SplitLimits struct {
 
 func (x *SplitLimits) Reset() {
 	*x = SplitLimits{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2749,7 @@ func (x *SplitLimits) String() string {
 func (*SplitLimits) ProtoMessage() {}
 
 func (x *SplitLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2762,7 @@ func (x *SplitLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitLimits.ProtoReflect.Descriptor instead.
 func (*SplitLimits) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SplitLimits) GetTextBytes() uint64 {
@@ -2730,7 +2800,7 @@ type AcknowledgedEntry struct {
 
 func (x *AcknowledgedEntry) Reset() {
 	*x = AcknowledgedEntry{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2812,7 @@ func (x *AcknowledgedEntry) String() string {
 func (*AcknowledgedEntry) ProtoMessage() {}
 
 func (x *AcknowledgedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2825,7 @@ func (x *AcknowledgedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgedEntry.ProtoReflect.Descriptor instead.
 func (*AcknowledgedEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AcknowledgedEntry) GetPartitionId() uint32 {
@@ -2799,14 +2869,20 @@ const file_record_proto_rawDesc = "" +
 	"textDigest\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x04 \x01(\fR\n" +
-	"attributes\"\x8d\x01\n" +
+	"attributes\"\xc3\x01\n" +
 	"\x03ACL\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05allow\x18\x02 \x03(\tR\x05allow\x12\x12\n" +
 	"\x04deny\x18\x03 \x03(\tR\x04deny\x12!\n" +
 	"\flists_digest\x18\x04 \x01(\fR\vlistsDigest\x12\x1f\n" +
 	"\vlists_bytes\x18\x05 \x01(\rR\n" +
-	"listsBytes\"\xa0\v\n" +
+	"listsBytes\x124\n" +
+	"\bsections\x18\x06 \x03(\v2\x18.genswitch.v1.SectionACLR\bsections\"J\n" +
+	"\n" +
+	"SectionACL\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05allow\x18\x02 \x03(\tR\x05allow\x12\x12\n" +
+	"\x04deny\x18\x03 \x03(\tR\x04deny\"\xa0\v\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -3063,93 +3139,95 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_record_proto_goTypes = []any{
 	(OperationKind)(0),        // 0: genswitch.v1.OperationKind
 	(*Content)(nil),           // 1: genswitch.v1.Content
 	(*ACL)(nil),               // 2: genswitch.v1.ACL
-	(*Operation)(nil),         // 3: genswitch.v1.Operation
-	(*StatisticsTable)(nil),   // 4: genswitch.v1.StatisticsTable
-	(*RefusedEdit)(nil),       // 5: genswitch.v1.RefusedEdit
-	(*RepairState)(nil),       // 6: genswitch.v1.RepairState
-	(*Fence)(nil),             // 7: genswitch.v1.Fence
-	(*VersionBounds)(nil),     // 8: genswitch.v1.VersionBounds
-	(*RegisterState)(nil),     // 9: genswitch.v1.RegisterState
-	(*ContentState)(nil),      // 10: genswitch.v1.ContentState
-	(*AttributesState)(nil),   // 11: genswitch.v1.AttributesState
-	(*ACLState)(nil),          // 12: genswitch.v1.ACLState
-	(*MembershipState)(nil),   // 13: genswitch.v1.MembershipState
-	(*PastWrite)(nil),         // 14: genswitch.v1.PastWrite
-	(*Repair)(nil),            // 15: genswitch.v1.Repair
-	(*RepairInterval)(nil),    // 16: genswitch.v1.RepairInterval
-	(*Generation)(nil),        // 17: genswitch.v1.Generation
-	(*IndexUse)(nil),          // 18: genswitch.v1.IndexUse
-	(*Route)(nil),             // 19: genswitch.v1.Route
-	(*Pin)(nil),               // 20: genswitch.v1.Pin
-	(*Rollout)(nil),           // 21: genswitch.v1.Rollout
-	(*Configuration)(nil),     // 22: genswitch.v1.Configuration
-	(*MapOrigin)(nil),         // 23: genswitch.v1.MapOrigin
-	(*MapBranch)(nil),         // 24: genswitch.v1.MapBranch
-	(*RecentRevocations)(nil), // 25: genswitch.v1.RecentRevocations
-	(*Revocation)(nil),        // 26: genswitch.v1.Revocation
-	(*Record)(nil),            // 27: genswitch.v1.Record
-	(*Split)(nil),             // 28: genswitch.v1.Split
-	(*Ancestor)(nil),          // 29: genswitch.v1.Ancestor
-	(*SplitLimits)(nil),       // 30: genswitch.v1.SplitLimits
-	(*AcknowledgedEntry)(nil), // 31: genswitch.v1.AcknowledgedEntry
-	(*KeyRange)(nil),          // 32: genswitch.v1.KeyRange
-	(*Restore)(nil),           // 33: genswitch.v1.Restore
-	(*RestoreEnd)(nil),        // 34: genswitch.v1.RestoreEnd
-	(*CutRecord)(nil),         // 35: genswitch.v1.CutRecord
-	(*RestoreRecord)(nil),     // 36: genswitch.v1.RestoreRecord
+	(*SectionACL)(nil),        // 3: genswitch.v1.SectionACL
+	(*Operation)(nil),         // 4: genswitch.v1.Operation
+	(*StatisticsTable)(nil),   // 5: genswitch.v1.StatisticsTable
+	(*RefusedEdit)(nil),       // 6: genswitch.v1.RefusedEdit
+	(*RepairState)(nil),       // 7: genswitch.v1.RepairState
+	(*Fence)(nil),             // 8: genswitch.v1.Fence
+	(*VersionBounds)(nil),     // 9: genswitch.v1.VersionBounds
+	(*RegisterState)(nil),     // 10: genswitch.v1.RegisterState
+	(*ContentState)(nil),      // 11: genswitch.v1.ContentState
+	(*AttributesState)(nil),   // 12: genswitch.v1.AttributesState
+	(*ACLState)(nil),          // 13: genswitch.v1.ACLState
+	(*MembershipState)(nil),   // 14: genswitch.v1.MembershipState
+	(*PastWrite)(nil),         // 15: genswitch.v1.PastWrite
+	(*Repair)(nil),            // 16: genswitch.v1.Repair
+	(*RepairInterval)(nil),    // 17: genswitch.v1.RepairInterval
+	(*Generation)(nil),        // 18: genswitch.v1.Generation
+	(*IndexUse)(nil),          // 19: genswitch.v1.IndexUse
+	(*Route)(nil),             // 20: genswitch.v1.Route
+	(*Pin)(nil),               // 21: genswitch.v1.Pin
+	(*Rollout)(nil),           // 22: genswitch.v1.Rollout
+	(*Configuration)(nil),     // 23: genswitch.v1.Configuration
+	(*MapOrigin)(nil),         // 24: genswitch.v1.MapOrigin
+	(*MapBranch)(nil),         // 25: genswitch.v1.MapBranch
+	(*RecentRevocations)(nil), // 26: genswitch.v1.RecentRevocations
+	(*Revocation)(nil),        // 27: genswitch.v1.Revocation
+	(*Record)(nil),            // 28: genswitch.v1.Record
+	(*Split)(nil),             // 29: genswitch.v1.Split
+	(*Ancestor)(nil),          // 30: genswitch.v1.Ancestor
+	(*SplitLimits)(nil),       // 31: genswitch.v1.SplitLimits
+	(*AcknowledgedEntry)(nil), // 32: genswitch.v1.AcknowledgedEntry
+	(*KeyRange)(nil),          // 33: genswitch.v1.KeyRange
+	(*Restore)(nil),           // 34: genswitch.v1.Restore
+	(*RestoreEnd)(nil),        // 35: genswitch.v1.RestoreEnd
+	(*CutRecord)(nil),         // 36: genswitch.v1.CutRecord
+	(*RestoreRecord)(nil),     // 37: genswitch.v1.RestoreRecord
 }
 var file_record_proto_depIdxs = []int32{
-	0,  // 0: genswitch.v1.Operation.kind:type_name -> genswitch.v1.OperationKind
-	1,  // 1: genswitch.v1.Operation.content:type_name -> genswitch.v1.Content
-	2,  // 2: genswitch.v1.Operation.acl:type_name -> genswitch.v1.ACL
-	32, // 3: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
-	9,  // 4: genswitch.v1.Operation.state:type_name -> genswitch.v1.RegisterState
-	5,  // 5: genswitch.v1.Operation.refused_edits:type_name -> genswitch.v1.RefusedEdit
-	4,  // 6: genswitch.v1.Operation.statistics_table:type_name -> genswitch.v1.StatisticsTable
-	15, // 7: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
-	15, // 8: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
-	14, // 9: genswitch.v1.Operation.past_writes:type_name -> genswitch.v1.PastWrite
-	14, // 10: genswitch.v1.Operation.acl_past_writes:type_name -> genswitch.v1.PastWrite
-	7,  // 11: genswitch.v1.RepairState.fences:type_name -> genswitch.v1.Fence
-	10, // 12: genswitch.v1.RegisterState.content:type_name -> genswitch.v1.ContentState
-	11, // 13: genswitch.v1.RegisterState.attributes:type_name -> genswitch.v1.AttributesState
-	12, // 14: genswitch.v1.RegisterState.acl:type_name -> genswitch.v1.ACLState
-	8,  // 15: genswitch.v1.RegisterState.bounds:type_name -> genswitch.v1.VersionBounds
-	13, // 16: genswitch.v1.RegisterState.membership:type_name -> genswitch.v1.MembershipState
-	1,  // 17: genswitch.v1.ContentState.content:type_name -> genswitch.v1.Content
-	6,  // 18: genswitch.v1.ContentState.repair:type_name -> genswitch.v1.RepairState
-	2,  // 19: genswitch.v1.ACLState.acl:type_name -> genswitch.v1.ACL
-	6,  // 20: genswitch.v1.ACLState.repair:type_name -> genswitch.v1.RepairState
-	6,  // 21: genswitch.v1.MembershipState.repair:type_name -> genswitch.v1.RepairState
-	16, // 22: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
-	18, // 23: genswitch.v1.Generation.indexes:type_name -> genswitch.v1.IndexUse
-	21, // 24: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
-	20, // 25: genswitch.v1.Route.pins:type_name -> genswitch.v1.Pin
-	17, // 26: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
-	19, // 27: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	33, // 28: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
-	34, // 29: genswitch.v1.Configuration.restore_ends:type_name -> genswitch.v1.RestoreEnd
-	25, // 30: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
-	23, // 31: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
-	24, // 32: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
-	26, // 33: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
-	3,  // 34: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	22, // 35: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	32, // 36: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	28, // 37: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	35, // 38: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
-	36, // 39: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
-	32, // 40: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	3,  // 0: genswitch.v1.ACL.sections:type_name -> genswitch.v1.SectionACL
+	0,  // 1: genswitch.v1.Operation.kind:type_name -> genswitch.v1.OperationKind
+	1,  // 2: genswitch.v1.Operation.content:type_name -> genswitch.v1.Content
+	2,  // 3: genswitch.v1.Operation.acl:type_name -> genswitch.v1.ACL
+	33, // 4: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
+	10, // 5: genswitch.v1.Operation.state:type_name -> genswitch.v1.RegisterState
+	6,  // 6: genswitch.v1.Operation.refused_edits:type_name -> genswitch.v1.RefusedEdit
+	5,  // 7: genswitch.v1.Operation.statistics_table:type_name -> genswitch.v1.StatisticsTable
+	16, // 8: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
+	16, // 9: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
+	15, // 10: genswitch.v1.Operation.past_writes:type_name -> genswitch.v1.PastWrite
+	15, // 11: genswitch.v1.Operation.acl_past_writes:type_name -> genswitch.v1.PastWrite
+	8,  // 12: genswitch.v1.RepairState.fences:type_name -> genswitch.v1.Fence
+	11, // 13: genswitch.v1.RegisterState.content:type_name -> genswitch.v1.ContentState
+	12, // 14: genswitch.v1.RegisterState.attributes:type_name -> genswitch.v1.AttributesState
+	13, // 15: genswitch.v1.RegisterState.acl:type_name -> genswitch.v1.ACLState
+	9,  // 16: genswitch.v1.RegisterState.bounds:type_name -> genswitch.v1.VersionBounds
+	14, // 17: genswitch.v1.RegisterState.membership:type_name -> genswitch.v1.MembershipState
+	1,  // 18: genswitch.v1.ContentState.content:type_name -> genswitch.v1.Content
+	7,  // 19: genswitch.v1.ContentState.repair:type_name -> genswitch.v1.RepairState
+	2,  // 20: genswitch.v1.ACLState.acl:type_name -> genswitch.v1.ACL
+	7,  // 21: genswitch.v1.ACLState.repair:type_name -> genswitch.v1.RepairState
+	7,  // 22: genswitch.v1.MembershipState.repair:type_name -> genswitch.v1.RepairState
+	17, // 23: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
+	19, // 24: genswitch.v1.Generation.indexes:type_name -> genswitch.v1.IndexUse
+	22, // 25: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
+	21, // 26: genswitch.v1.Route.pins:type_name -> genswitch.v1.Pin
+	18, // 27: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
+	20, // 28: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
+	34, // 29: genswitch.v1.Configuration.restores:type_name -> genswitch.v1.Restore
+	35, // 30: genswitch.v1.Configuration.restore_ends:type_name -> genswitch.v1.RestoreEnd
+	26, // 31: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	24, // 32: genswitch.v1.Configuration.origin:type_name -> genswitch.v1.MapOrigin
+	25, // 33: genswitch.v1.MapOrigin.branches:type_name -> genswitch.v1.MapBranch
+	27, // 34: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
+	4,  // 35: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	23, // 36: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	33, // 37: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	29, // 38: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	36, // 39: genswitch.v1.Record.cut:type_name -> genswitch.v1.CutRecord
+	37, // 40: genswitch.v1.Record.restore:type_name -> genswitch.v1.RestoreRecord
+	33, // 41: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -3166,7 +3244,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

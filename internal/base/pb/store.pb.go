@@ -44,8 +44,10 @@ type StoredDocument struct {
 	BoundsTimestamp uint64           `protobuf:"fixed64,15,opt,name=bounds_timestamp,json=boundsTimestamp,proto3" json:"bounds_timestamp,omitempty"`
 	// See register.State.
 	InvalidLineHashes []uint64 `protobuf:"fixed64,16,rep,packed,name=invalid_line_hashes,json=invalidLineHashes,proto3" json:"invalid_line_hashes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Those of the text, in its order.
+	SectionNames  []string `protobuf:"bytes,17,rep,name=section_names,json=sectionNames,proto3" json:"section_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredDocument) Reset() {
@@ -186,6 +188,13 @@ func (x *StoredDocument) GetBoundsTimestamp() uint64 {
 func (x *StoredDocument) GetInvalidLineHashes() []uint64 {
 	if x != nil {
 		return x.InvalidLineHashes
+	}
+	return nil
+}
+
+func (x *StoredDocument) GetSectionNames() []string {
+	if x != nil {
+		return x.SectionNames
 	}
 	return nil
 }
@@ -1065,7 +1074,7 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\frecord.proto\x1a\rrestore.proto\"\x86\x06\n" +
+	"\vstore.proto\x12\fgenswitch.v1\x1a\tcut.proto\x1a\frecord.proto\x1a\rrestore.proto\"\xab\x06\n" +
 	"\x0eStoredDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12+\n" +
 	"\x11content_timestamp\x18\x02 \x01(\x06R\x10contentTimestamp\x12%\n" +
@@ -1089,7 +1098,8 @@ const file_store_proto_rawDesc = "" +
 	"acl_repair\x18\r \x01(\v2\x19.genswitch.v1.RepairStateR\taclRepair\x123\n" +
 	"\x06bounds\x18\x0e \x01(\v2\x1b.genswitch.v1.VersionBoundsR\x06bounds\x12)\n" +
 	"\x10bounds_timestamp\x18\x0f \x01(\x06R\x0fboundsTimestamp\x12.\n" +
-	"\x13invalid_line_hashes\x18\x10 \x03(\x06R\x11invalidLineHashes\"\xa2\x01\n" +
+	"\x13invalid_line_hashes\x18\x10 \x03(\x06R\x11invalidLineHashes\x12#\n" +
+	"\rsection_names\x18\x11 \x03(\tR\fsectionNames\"\xa2\x01\n" +
 	"\x0fAttributeUpdate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1e\n" +

@@ -54,6 +54,11 @@ func (m *StoredDocument) CloneVT() *StoredDocument {
 		copy(tmpContainer, rhs)
 		r.InvalidLineHashes = tmpContainer
 	}
+	if rhs := m.SectionNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SectionNames = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -416,6 +421,15 @@ func (this *StoredDocument) EqualVT(that *StoredDocument) bool {
 	}
 	for i, vx := range this.InvalidLineHashes {
 		vy := that.InvalidLineHashes[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.SectionNames) != len(that.SectionNames) {
+		return false
+	}
+	for i, vx := range this.SectionNames {
+		vy := that.SectionNames[i]
 		if vx != vy {
 			return false
 		}
@@ -902,6 +916,17 @@ func (m *StoredDocument) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SectionNames) > 0 {
+		for iNdEx := len(m.SectionNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SectionNames[iNdEx])
+			copy(dAtA[i:], m.SectionNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SectionNames[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x8a
+		}
 	}
 	if len(m.InvalidLineHashes) > 0 {
 		i = protohelpers.EncodePackedFixed64(dAtA, i, m.InvalidLineHashes)
@@ -1915,6 +1940,12 @@ func (m *StoredDocument) SizeVT() (n int) {
 	if len(m.InvalidLineHashes) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.InvalidLineHashes)*8)) + len(m.InvalidLineHashes)*8
 	}
+	if len(m.SectionNames) > 0 {
+		for _, s := range m.SectionNames {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2727,6 +2758,38 @@ func (m *StoredDocument) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field InvalidLineHashes", wireType)
 			}
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SectionNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SectionNames = append(m.SectionNames, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5377,6 +5440,42 @@ func (m *StoredDocument) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field InvalidLineHashes", wireType)
 			}
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SectionNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.SectionNames = append(m.SectionNames, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -55,25 +55,25 @@ func (s *writeService) selectOmittedACLs(current *state, request *pb.WriteReques
 	return omitted, nil
 }
 
-// mayChangeAccess is false only if the same users can read the document before and after the SET_ACL operation.
+// mayChangeAccess is false only if the same users can read the document and each section before and after the SET_ACL operation.
 func (s *writeService) mayChangeAccess(operation *pb.Operation) (bool, error) {
-	document, err := s.store.GetDocument(operation.Org, operation.Id)
+	stored, err := s.store.GetDocument(operation.Org, operation.Id)
 	switch {
 	case err == nil && operation.IsWithheld:
-		return document.MayLoseAccess(operation), nil
+		return stored.MayLoseAccess(operation), nil
 	// Without a text, stored lists still matter: a later ACL that repeats them would not await this put.
-	case err != nil || !document.IsLive() && !register.HasReaders(document.Acl):
+	case err != nil || !stored.IsLive() && !register.HasReaders(stored.Acl):
 		return false, err
-	case operation.ExactText && document.Version > operation.AwaitedVersion:
+	case operation.ExactText && stored.Version > operation.AwaitedVersion:
 		return true, nil
-	case operation.Acl.Version <= document.Acl.GetVersion():
+	case operation.Acl.Version <= stored.Acl.GetVersion():
 		return false, nil
-	case int(document.Acl.GetListsBytes()) > operation.Acl.SizeVT():
+	case int(stored.Acl.GetListsBytes()) > operation.Acl.SizeVT():
 		// So the comparison reads no more than the request has brought.
 		return true, nil
 	}
-	stored, err := s.store.ReadACL(document)
-	return !slices.Equal(stored.GetAllow(), operation.Acl.Allow) || !slices.Equal(stored.GetDeny(), operation.Acl.Deny), err
+	acl, err := s.store.ReadACL(stored)
+	return !document.HaveEqualLists(acl, operation.Acl), err
 }
 
 // mayRevokeAccess is false for an edit that brings no ACL, or one that changes nothing.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/load/pressure"
@@ -41,13 +42,32 @@ func digestMembership(orgHash uint64, member, group string, isClosed bool) Diges
 	return Digest(mixPair(mixPair(orgHash, keyspace.HashName(member)), keyspace.HashName(group)))
 }
 
+// hashSection stands for a document's hash in the rules of the section at ruleIndex of its ACL, and at textIndex of its text.
+func hashSection(documentHash uint64, ruleIndex, textIndex int) uint64 {
+	return mixPair(documentHash, uint64(ruleIndex)<<32|uint64(textIndex+1))
+}
+
+// digestSectionCount is 0 for a text without sections.
+func digestSectionCount(documentHash uint64, sectionCount int) Digest {
+	return Digest(uint64(sectionCount) * (documentHash | 1))
+}
+
+func digestNames(documentHash uint64, allow, deny []string) (digest Digest) {
+	for _, name := range allow {
+		digest += digestRule(documentHash, keyspace.HashName(name), false)
+	}
+	for _, name := range deny {
+		digest += digestRule(documentHash, keyspace.HashName(name), true)
+	}
+	return digest
+}
+
 // AddDocument adds a document of the store, if it is live. It returns the digest of its ACL even if not.
 func (d *Digests) AddDocument(document store.Document) (acl Digest) {
-	for _, name := range document.Acl.GetAllow() {
-		acl += digestRule(document.Key.DocumentHash, keyspace.HashName(name), false)
-	}
-	for _, name := range document.Acl.GetDeny() {
-		acl += digestRule(document.Key.DocumentHash, keyspace.HashName(name), true)
+	hash := document.Key.DocumentHash
+	acl = digestNames(hash, document.Acl.GetAllow(), document.Acl.GetDeny()) + digestSectionCount(hash, len(document.SectionNames))
+	for ruleIndex, section := range document.Acl.GetSections() {
+		acl += digestNames(hashSection(hash, ruleIndex, slices.Index(document.SectionNames, section.Name)), section.Allow, section.Deny)
 	}
 	if document.IsHidden() {
 		acl += digestRule(document.Key.DocumentHash, keyspace.HashName(everyonePrincipal), true)
@@ -92,15 +112,24 @@ func (h nameHasher) digestList(documentHash uint64, list principalList, isDeny b
 	return digest
 }
 
+func (h nameHasher) digestACL(documentHash uint64, encoded payload) Digest {
+	allow, deny, _ := encoded.cutACL()
+	rules, ruleIndex := encoded.getSectionRules(), 0
+	digest := h.digestList(documentHash, allow, false) + h.digestList(documentHash, deny, true) + digestSectionCount(documentHash, rules.getTextSectionCount())
+	for rule := range rules.listRules {
+		hash := hashSection(documentHash, ruleIndex, rule.index)
+		digest += h.digestList(hash, rule.allow, false) + h.digestList(hash, rule.deny, true)
+		ruleIndex++
+	}
+	return digest
+}
+
 // DigestACLs yields each live document with the digest of the ACL that queries enforce for it.
 func (v *View) DigestACLs(yield func(Entry, Digest) bool) {
 	hasher := v.newNameHasher()
 	for ordinal := range v.GetOrdinalCount() {
-		if document := v.GetDocument(ordinal); document.TextTimestamp != 0 {
-			allow, deny := document.getACL()
-			if !yield(document.Entry, hasher.digestList(document.DocumentHash, allow, false)+hasher.digestList(document.DocumentHash, deny, true)) {
-				return
-			}
+		if document := v.GetDocument(ordinal); document.TextTimestamp != 0 && !yield(document.Entry, hasher.digestACL(document.DocumentHash, document.payload)) {
+			return
 		}
 	}
 }

@@ -38,11 +38,6 @@ func (d *Document) GetAttributes() []byte {
 	return d.dictionary.AppendUnpacked(nil, d.payload.getPackedAttributes())
 }
 
-func (d *Document) getACL() (allow, deny principalList) {
-	allow, deny, _ = d.payload.cutACL()
-	return allow, deny
-}
-
 // packedUint64 is a uint64 with an alignment of 4, which makes a document's slot 20 bytes in place of 24.
 type packedUint64 struct{ low, high uint32 }
 
@@ -56,21 +51,23 @@ func (i identity) getTextTimestamp() keyspace.Timestamp {
 	return keyspace.Timestamp(i.textTimestamp.getValue())
 }
 
-// payload is the rest of a document: the allow list and the deny list, each after its length; the
-// text bytes, the version, and twice the write timestamp's distance from the text timestamp, plus 1 if the
+// payload is the rest of a document: the allow list and the deny list, each after its length; only with
+// sections, sectionRulesMarker and the sectionRules after their length; the text bytes plus 1, the version, and twice the write timestamp's distance from the text timestamp, plus 1 if the
 // document is awaiting, as uvarints; and the packed attributes. It is empty for an unused ordinal.
 //
 // The deny list of a hidden document has an additional first entry, "everyone". So hiding adds no step to the check of a hit.
 type payload []byte
+
+// sectionRulesMarker differs from the first byte of the number that follows the lists of a document without sections.
+const sectionRulesMarker = 0
 
 // encodeDocumentLocked appends the payload of a live document to output, and acquires its principals.
 func (o *Org) encodeDocumentLocked(output payload, update *store.Update) (identity, payload) {
 	document := update.Document
 	if ordinal, found := o.findKeptACLLocked(update); found {
 		_, previous := o.documents.getSlot(uint32(ordinal))
-		_, _, rest := payload(previous).cutACL()
 		o.principals.acquireACL(previous)
-		output = append(output, previous[:len(previous)-len(rest)]...)
+		output = append(output, payload(previous).getACLBytes()...)
 	} else {
 		var buffer [64]byte
 		output = appendSized(output, o.principals.acquireNames(buffer[:0], document.Acl.GetAllow()))
@@ -79,12 +76,13 @@ func (o *Org) encodeDocumentLocked(output payload, update *store.Update) (identi
 			deny = deny.appendID(o.principals.acquireName(everyonePrincipal))
 		}
 		output = appendSized(output, o.principals.acquireNames(deny, document.Acl.GetDeny()))
+		output = o.principals.appendSectionRules(output, document)
 	}
 	writeOffset := (uint64(document.GetLastTimestamp()) - document.TextTimestamp) << 1
 	if document.IsAwaiting() {
 		writeOffset |= 1
 	}
-	for _, number := range [...]uint64{uint64(document.TextBytes), uint64(document.GetVisibleVersion()), writeOffset} {
+	for _, number := range [...]uint64{uint64(document.TextBytes) + 1, uint64(document.GetVisibleVersion()), writeOffset} {
 		output = binary.AppendUvarint(output, number)
 	}
 	return identity{packUint64(document.Key.DocumentHash), packUint64(document.TextTimestamp)},
@@ -106,22 +104,53 @@ func decodeEntry(id identity, encoded payload) Entry {
 	textBytes, rest := cutNumber(rest)
 	version, rest := cutNumber(rest)
 	writeOffset, _ := cutNumber(rest)
-	return Entry{id.documentHash.getValue(), id.getTextTimestamp(), id.getTextTimestamp() + keyspace.Timestamp(writeOffset>>1), int64(version), uint32(textBytes)}
+	return Entry{id.documentHash.getValue(), id.getTextTimestamp(), id.getTextTimestamp() + keyspace.Timestamp(writeOffset>>1), int64(version), uint32(textBytes - 1)}
 }
 
+// cutACL returns the lists of the document itself, and what follows its sectionRules.
 func (p payload) cutACL() (allow, deny principalList, rest []byte) {
 	if len(p) == 0 {
 		return nil, nil, nil
 	}
 	allow, rest = cutSized(p)
-	deny, rest = cutSized(rest)
+	if deny, rest = cutSized(rest); rest[0] == sectionRulesMarker {
+		_, rest = cutSized(rest[1:])
+	}
 	return allow, deny, rest
 }
 
-// listPrincipals is an iter.Seq of both lists.
+func (p payload) getSectionRules() (rules sectionRules) {
+	if len(p) == 0 {
+		return nil
+	}
+	_, rest := cutSized(p)
+	if _, rest = cutSized(rest); rest[0] == sectionRulesMarker {
+		rules, _ = cutSized(rest[1:])
+	}
+	return rules
+}
+
+// getACLBytes returns the prefix of p that has all lists.
+func (p payload) getACLBytes() []byte {
+	_, _, rest := p.cutACL()
+	return p[:len(p)-len(rest)]
+}
+
+// listLists is an iter.Seq2 of the lists of the document and of its sections.
+func (p payload) listLists(yield func(list principalList, isDeny bool) bool) {
+	if allow, deny, _ := p.cutACL(); !yield(allow, false) || !yield(deny, true) {
+		return
+	}
+	for rule := range p.getSectionRules().listRules {
+		if !yield(rule.allow, false) || !yield(rule.deny, true) {
+			return
+		}
+	}
+}
+
+// listPrincipals is an iter.Seq of all lists.
 func (p payload) listPrincipals(yield func(principalID) bool) {
-	allow, deny, _ := p.cutACL()
-	for _, list := range [...]principalList{allow, deny} {
+	for list := range p.listLists {
 		for id := range list.listIDs {
 			if !yield(id) {
 				return

@@ -22,16 +22,14 @@ func (o *Org) hashGroup(principal []byte) uint32 {
 
 // updateGroupFilterLocked replaces the groups of one document. The principals of both payloads must be acquired.
 func (o *Org) updateGroupFilterLocked(previous, next payload) {
-	previousAllow, previousDeny, _ := previous.cutACL()
-	if allow, deny, _ := next.cutACL(); !bytes.Equal(allow, previousAllow) || !bytes.Equal(deny, previousDeny) {
+	if !bytes.Equal(previous.getACLBytes(), next.getACLBytes()) {
 		o.countGroupsLocked(next, 1)
 		o.countGroupsLocked(previous, -1)
 	}
 }
 
 func (o *Org) countGroupsLocked(encoded payload, addedCount int32) {
-	allow, deny, _ := encoded.cutACL()
-	for index, list := range [...]principalList{allow, deny} {
+	for list, isDeny := range encoded.listLists {
 		for id := range list.listIDs {
 			_, name := o.principals.names.getSlot(uint32(id))
 			if !bytes.HasPrefix(name, []byte(groupPrefix)) {
@@ -40,7 +38,10 @@ func (o *Org) countGroupsLocked(encoded payload, addedCount int32) {
 			if o.groupCounts == nil {
 				o.groupCounts = map[uint32]int32{}
 			}
-			element := uint32(index)*denyOffset + o.hashGroup(name)
+			element := o.hashGroup(name)
+			if isDeny {
+				element += denyOffset
+			}
 			if o.groupCounts[element] += addedCount; o.groupCounts[element] > 0 {
 				o.groupFilter.Add(element)
 			} else {

@@ -67,6 +67,7 @@ func (o *Org) copyDocuments(firstHash uint64, owner *Catalog) *Org {
 		copied.membershipBytes, copied.synonyms, copied.statisticsTables = o.membershipBytes, o.synonyms, o.statisticsTables
 		copied.groupCounts, copied.groupFilter = maps.Clone(o.groupCounts), *o.groupFilter.Clone()
 		copied.attributeCounts, copied.uncountedAttributeCount = maps.Clone(o.attributeCounts), o.uncountedAttributeCount
+		copied.sectionCounts = slices.Clone(o.sectionCounts)
 		copied.addPayloadBytesLocked(o.payloadBytes)
 		return copied
 	}
@@ -120,7 +121,7 @@ func (o *Org) clearLocked(timestamp keyspace.Timestamp) (added Size) {
 	o.documents, o.memberships, o.freeOrdinals, o.ordinals = table[identity]{}, membershipTable{}, nil, hashIndex{}
 	o.principals, o.membershipBytes, o.groupCounts = principalNames{}, 0, nil
 	o.closed, o.awaiting, o.textHints, o.synonyms, o.statisticsTables = closedMemberships{}, awaitingSet{}, nil, nil, nil
-	o.attributeCounts, o.uncountedAttributeCount = nil, 0
+	o.attributeCounts, o.uncountedAttributeCount, o.sectionCounts = nil, 0, nil
 	o.groupFilter.Clear()
 	o.addPayloadBytesLocked(-o.payloadBytes)
 	o.size, o.grants, o.view, o.revision = Size{}, nil, nil, timestamp

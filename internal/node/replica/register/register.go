@@ -7,8 +7,8 @@ package register
 
 import (
 	"bytes"
-	"slices"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -54,11 +54,6 @@ func NewACLValue(acl *pb.ACL) Value {
 	return Value{Version: acl.GetVersion(), IsPresent: acl.GetVersion() != 0, ACL: acl}
 }
 
-// HaveEqualLists reports whether two ACLs, which may be nil, are equal but for their versions.
-func HaveEqualLists(a, b *pb.ACL) bool {
-	return slices.Equal(a.GetAllow(), b.GetAllow()) && slices.Equal(a.GetDeny(), b.GetDeny()) && bytes.Equal(a.GetListsDigest(), b.GetListsDigest())
-}
-
 // HasReaders reports whether acl, which may be nil, can allow anybody.
 func HasReaders(acl *pb.ACL) bool { return len(acl.GetAllow()) > 0 || len(acl.GetListsDigest()) > 0 }
 
@@ -76,7 +71,7 @@ func (v *Value) compareWrite(incoming *Value) pb.Outcome {
 		return applied
 	case !v.IsPresent && incoming.IsPresent:
 		return superseded
-	case bytes.Equal(v.TextDigest, incoming.TextDigest) && bytes.Equal(v.Attributes, incoming.Attributes) && HaveEqualLists(v.ACL, incoming.ACL):
+	case bytes.Equal(v.TextDigest, incoming.TextDigest) && bytes.Equal(v.Attributes, incoming.Attributes) && document.HaveEqualLists(v.ACL, incoming.ACL):
 		return duplicate
 	default:
 		return versionConflict

@@ -60,6 +60,10 @@ func hashValue(value *Value) uint64 {
 		}
 		hash = xxh3.HashSeed(value.ACL.GetListsDigest(), hash)
 	}
+	for _, section := range value.ACL.GetSections() {
+		encoded, _ := section.MarshalVT() // It fails only for a buffer that is too small.
+		hash = xxh3.HashSeed(encoded, hash)
+	}
 	return hash
 }
 

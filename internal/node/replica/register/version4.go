@@ -53,7 +53,7 @@ func (s *State) protectDependents(operation *pb.Operation, result *pb.WriteResul
 // deferEdits applies an operation that DefersEdits.
 func (s *State) deferEdits(operation *pb.Operation) pb.Outcome {
 	_, isDecided := s.getAwaitedVersions(operation.RefusedEdits...)
-	changesAccess := operation.Acl != nil && !HaveEqualLists(s.ACL.ACL, operation.Acl) ||
+	changesAccess := operation.Acl != nil && !document.HaveEqualLists(s.ACL.ACL, operation.Acl) ||
 		operation.ExactText && slices.ContainsFunc(operation.RefusedEdits, func(edit *pb.RefusedEdit) bool { return edit.Version < s.Content.Version })
 	switch hasReaders := HasReaders(s.ACL.ACL); {
 	case !isDecided || hasReaders && changesAccess:

@@ -12,13 +12,13 @@ func (s *State) MayRevoke(operation *pb.Operation) bool {
 	if operation.Principal != "" {
 		return s.Membership.IsClosed() || s.Membership.IsPresent != (operation.Kind == pb.OperationKind_OPERATION_KIND_ADD_MEMBER)
 	}
-	replacesLists := operation.AwaitedVersion != 0 && !HaveEqualLists(s.ACL.ACL, operation.Acl)
+	replacesLists := operation.AwaitedVersion != 0 && !document.HaveEqualLists(s.ACL.ACL, operation.Acl)
 	return operation.Acl.GetVersion() > s.ACL.Version && (s.ACL.IsClosed() || replacesLists || removesAccess(s.ACL.ACL, operation.Acl))
 }
 
 // removesAccess is true for different lists of which one is a digest.
 func removesAccess(stored, incoming *pb.ACL) bool {
-	return HasReaders(stored) && !HaveEqualLists(stored, incoming) &&
+	return HasReaders(stored) && !document.HaveEqualLists(stored, incoming) &&
 		(len(stored.GetListsDigest())+len(incoming.GetListsDigest()) > 0 || document.NarrowsLists(stored, incoming))
 }
 

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -31,7 +33,7 @@ type detachedACL struct {
 }
 
 func detachACL(acl *pb.ACL) (detachedACL, error) {
-	lists := pb.ACL{Allow: acl.GetAllow(), Deny: acl.GetDeny()}
+	lists := document.CopyLists(acl, 0)
 	if lists.SizeVT() <= maxEmbeddedACLBytes {
 		return detachedACL{}, nil
 	}
@@ -127,24 +129,24 @@ func (b *Batch) moveACLRows(documentKey []byte, previous, current [2]string) (er
 // CompleteUpdate returns an update of the committed batch with the lists of its ACL, unless it has KeepsACL or is not
 // live. Those of all Updates together may not fit into memory.
 func (b *Batch) CompleteUpdate(update Update) (Update, error) {
-	document := update.Document
-	if !isDetached(document.GetAcl()) || update.KeepsACL || !document.IsLive() {
+	stored := update.Document
+	if !isDetached(stored.GetAcl()) || update.KeepsACL || !stored.IsLive() {
 		return update, nil
 	}
 	reader := b.store.Reader
 	if b.acls.snapshot != nil {
 		reader = b.acls.snapshot.Reader
 	}
-	lists := b.acls.incoming[string(document.Acl.ListsDigest)]
+	lists := b.acls.incoming[string(stored.Acl.ListsDigest)]
 	if lists == nil {
 		var err error
 		// After an erasure later in the batch, the row may be purged already. Without lists, nobody reads the document.
-		if lists, err = reader.ReadACL(document); err != nil && !b.store.IsErased(document.Org, document.Key) {
+		if lists, err = reader.ReadACL(stored); err != nil && !b.store.IsErased(stored.Org, stored.Key) {
 			return update, err
 		}
 	}
-	update.Document.StoredDocument = document.CloneVT()
-	update.Document.Acl = &pb.ACL{Version: document.Acl.Version, Allow: lists.GetAllow(), Deny: lists.GetDeny()}
+	update.Document.StoredDocument = stored.CloneVT()
+	update.Document.Acl = document.CopyLists(lists, stored.Acl.Version)
 	return update, nil
 }
 
@@ -175,7 +177,7 @@ func (s *Store) loadDetachedACLOrgs() error {
 }
 
 // MeasureACLWork estimates, in bytes of text, the work on detached lists that the first operationCount of operations
-// cause by reviving, deleting or hiding documents. It ends with the operation that reaches maxBytes.
+// cause by reviving, deleting or hiding documents, or by changing the names of their sections. It ends with the operation that reaches maxBytes.
 func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (operationCount int, byteCount int64, err error) {
 	// A record that has left these is in the iterator.
 	pendingRecords := s.PendingACLs.listRecords()
@@ -190,6 +192,7 @@ func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (oper
 	type documentEstimate struct {
 		isLive, hasExactText bool
 		listsBytes           int64
+		sectionNames         string
 	}
 	estimates := map[[2]string]documentEstimate{}
 	for ; operationCount < len(operations) && byteCount < maxBytes && err == nil; operationCount++ {
@@ -205,14 +208,15 @@ func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (oper
 		if !isKnown {
 			document := Document{keyspace.GetOperationKey(operation), operation.Org, operation.Id, &pb.StoredDocument{}}
 			err = seekMessage(iterator, document.encodeKey(), inPlaceDocument{document.StoredDocument})
-			estimate = documentEstimate{document.IsLive() && !document.IsHidden(), document.Bounds.GetExactTextVersion() != 0, int64(document.Acl.GetListsBytes())}
+			estimate = documentEstimate{document.IsLive() && !document.IsHidden(), document.Bounds.GetExactTextVersion() != 0, int64(document.Acl.GetListsBytes()), strings.Join(document.SectionNames, " ")}
 			for _, sizes := range pendingRecords {
 				estimate.listsBytes = max(estimate.listsBytes, sizes[key])
 			}
 		}
 		estimate.hasExactText = estimate.hasExactText || operation.ExactText
-		if mayHide || isPut && operation.Acl == nil && estimate.hasExactText || setsLiveness && estimate.isLive != isPut {
-			estimate.isLive = isPut
+		sectionNames := strings.Join(document.ListSectionNames(operation.Content.GetText()), " ")
+		if mayHide || isPut && (operation.Acl == nil && estimate.hasExactText || sectionNames != estimate.sectionNames) || setsLiveness && estimate.isLive != isPut {
+			estimate.isLive, estimate.sectionNames = isPut, sectionNames
 			byteCount += min(estimate.listsBytes*maxNameWorkFactor, max(estimate.listsBytes, maxNameWorkBytes))
 		}
 		if incomingBytes > maxEmbeddedACLBytes {

@@ -114,12 +114,13 @@ func (b *Batch) applyToDocument(operation *pb.Operation, timestamp keyspace.Time
 	stored := encodeRegisters(&state)
 	if state.Content.IsPresent {
 		// An unchanged text keeps its identity, so no generation indexes it again.
-		if stored.TextTimestamp = previous.TextTimestamp; !previous.IsLive() || !bytes.Equal(stored.TextDigest, previous.TextDigest) {
+		stored.TextTimestamp, stored.SectionNames = previous.TextTimestamp, previous.SectionNames
+		if !previous.IsLive() || !bytes.Equal(stored.TextDigest, previous.TextDigest) {
 			content := operation.Content
 			if content == nil {
 				content = operation.State.GetContent().GetContent()
 			}
-			stored.TextTimestamp = uint64(timestamp)
+			stored.TextTimestamp, stored.SectionNames = uint64(timestamp), document.ListSectionNames(content.GetText())
 			b.addText(previous, content.GetText(), timestamp)
 		}
 	}
@@ -149,7 +150,8 @@ func (b *Batch) storeDocument(previous Document, key []byte, stored *pb.StoredDo
 		b.DependentTimestamp = max(b.DependentTimestamp, previous.GetLastTimestamp())
 		b.addUpdate(Update{
 			Document: current, PreviousTextTimestamp: keyspace.Timestamp(previous.TextTimestamp), Timestamp: timestamp,
-			KeepsACL: previous.IsLive() && register.HaveEqualLists(previous.Acl, current.Acl) && previous.IsHidden() == current.IsHidden(),
+			KeepsACL: previous.IsLive() && document.HaveEqualLists(previous.Acl, current.Acl) && previous.IsHidden() == current.IsHidden() &&
+				slices.Equal(previous.SectionNames, current.SectionNames),
 		})
 	}
 	return errors.Join(setMessage(b.batch, key, stored), b.moveACLRows(key, previous.listACLDigests(), current.listACLDigests()),

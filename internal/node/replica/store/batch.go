@@ -54,7 +54,7 @@ type Update struct {
 	// PreviousTextTimestamp is 0 if Document was not live.
 	PreviousTextTimestamp keyspace.Timestamp
 	Timestamp             keyspace.Timestamp
-	// KeepsACL means that Document was live with the same lists, which it may omit, and that IsHidden has not changed.
+	// KeepsACL means that Document was live with the same section names and the same lists, which it may omit, and that IsHidden has not changed.
 	KeepsACL bool
 	// TextHint locates the text of Document, if that is new. Commit sets it.
 	TextHint TextHint

@@ -74,6 +74,10 @@ func (w *Writer) ApplyOperation(operation *pb.Operation) (*pb.WriteResult, []sto
 	result, err := batch.ApplyOperation(operation, keyspace.Timestamp(w.State.Clock))
 	require.NoError(w.t, err)
 	require.NoError(w.t, batch.Commit(w.State))
+	for index := range batch.Updates {
+		batch.Updates[index], err = batch.CompleteUpdate(batch.Updates[index])
+		require.NoError(w.t, err)
+	}
 	require.NoError(w.t, batch.Close())
 	return result, batch.Updates
 }
