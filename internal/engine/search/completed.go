@@ -78,7 +78,7 @@ func (s *matcher) joinCompletions(alternative *queryplan.Sequence, documents doc
 	}
 	visitPositions := func(document uint32, positions []uint32) {
 		titleStart, bodyStart := source.GetStart(document), s.evaluator.loadLayout(source, document).BodyStart
-		for _, position := range positions {
+		for _, position := range s.lookup.removeHidden(s.source, document, positions) {
 			start, fieldStart := position-alternative.LastOffset, titleStart
 			if position >= bodyStart {
 				if fieldStart = bodyStart; alternative.IsTitleOnly {
@@ -94,7 +94,7 @@ func (s *matcher) joinCompletions(alternative *queryplan.Sequence, documents doc
 		return nil
 	}
 	joinPrefix := func(prefix queryplan.Prefix) error {
-		return s.reader.visitCompletions(source, prefix, 0, completion, func() error { return s.visitSelected(completion, visitPositions) })
+		return s.reader.visitCompletions(source, qualifyPrefix(s.lookup.namespace, prefix), 0, completion, func() error { return s.visitSelected(completion, visitPositions) })
 	}
 	if alternative.MarkedPrefix != nil && s.postings[alternative.IdentifierTerm].GetCount() > 0 {
 		if err := joinPrefix(*alternative.MarkedPrefix); err != nil {
@@ -102,7 +102,7 @@ func (s *matcher) joinCompletions(alternative *queryplan.Sequence, documents doc
 		}
 		identifiers = &s.postings[alternative.IdentifierTerm]
 	}
-	prefix := s.query.Prefixes[alternative.Prefix]
+	prefix := s.lookup.getPlainPrefix(alternative.Prefix)
 	if err := joinPrefix(prefix); err != nil || len(alternative.Parts) == 0 {
 		return err
 	}

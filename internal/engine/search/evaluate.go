@@ -129,7 +129,7 @@ func (e *evaluator) loadTerm(term int, documents []*evaluation) {
 		loaded := &documents[request.index].occurrences[term]
 		loaded.start, loaded.isLoaded = uint32(len(e.positions)), true
 		e.positions = request.list.AppendRange(e.positions, request.start, request.end)
-		loaded.end = uint32(len(e.positions))
+		loaded.end = loaded.start + uint32(len(e.lookup.removeHidden(documents[request.index].source, request.document, e.positions[loaded.start:])))
 	}
 	r.finishRequests()
 }

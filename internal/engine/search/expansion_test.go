@@ -75,7 +75,7 @@ func TestEditMatcherFindsExactlyTheNeighbors(t *testing.T) {
 			}
 			require.NoError(t, source.Read(func() error {
 				matcher := segment.NewEditMatcher(word, editCount, isPrefix)
-				matcher.VisitMatches(source, func(text []byte) { actual = append(actual, string(text)) })
+				matcher.VisitMatches(source, analysis.PlainNamespace, func(text []byte) { actual = append(actual, string(text)) })
 				return nil
 			}))
 			slices.Sort(expected)

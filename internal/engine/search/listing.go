@@ -13,6 +13,14 @@ import (
 // FindMatches sets ordinals to those of the matches on all pages. Unless acceptsEach, it may include
 // matches that Options.Accept would reject, for a caller that can decide on all of them at once.
 func (l *Lookup) FindMatches(ctx context.Context, options Options, acceptsEach bool, ordinals *bitset.BitSet) error {
+	if l.sections != nil {
+		return l.findMatchesWithSections(ctx, options, acceptsEach, ordinals)
+	}
+	return l.findNamespaceMatches(ctx, options, acceptsEach, ordinals)
+}
+
+// findNamespaceMatches is FindMatches in l.namespace.
+func (l *Lookup) findNamespaceMatches(ctx context.Context, options Options, acceptsEach bool, ordinals *bitset.BitSet) error {
 	matches := documentSet(ordinals.Words())
 	matches.ResetEmpty(len(l.view.locations))
 	ordinals.SetBitsetFrom(matches)

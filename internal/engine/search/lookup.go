@@ -4,6 +4,7 @@ import (
 	"context"
 	"unsafe"
 
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/queryplan"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/engine/workmeter"
@@ -25,6 +26,10 @@ type Lookup struct {
 	firstSource int
 	// overlay is nil unless SetOverlay has had a match. appliedOverlay equals it during runRelaxed.
 	overlay, appliedOverlay *overlay
+	// sections is nil without SetSections. namespace is that of the terms of query, and hidesSections means that their postings may have unreadable positions.
+	sections      *sectionSearch
+	namespace     analysis.Namespace
+	hidesSections bool
 }
 
 // EstimateLookupBytes returns the memory that searching v for q takes for its pairs of a term and a segment, and its repeated sequences.

@@ -91,7 +91,8 @@ func (s *matcher) setPhraseCandidates(list *termList, phrase *queryplan.Sequence
 	return s.visitReadable(&list.PositionList, func(positions []uint32) error {
 		positions, offset := s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
 		s.reader.visitByDocument(source, positions, m.verifiedPhrase != nil, func(document uint32, positions []uint32) {
-			if m.verifiedPhrase == nil || s.isWithinField(document, positions, offset, phrase.LastOffset-offset) {
+			if positions = s.lookup.removeHidden(s.source, document, positions); len(positions) > 0 &&
+				(m.verifiedPhrase == nil || s.isWithinField(document, positions, offset, phrase.LastOffset-offset)) {
 				m.documents.AddBit(document)
 			}
 		})
@@ -241,6 +242,7 @@ func (s *matcher) removeCompleted(alternative *queryplan.Sequence) error {
 	m.marked.ResetEmpty(len(s.source.ordinals))
 	err := s.reader.visitCompletions(s.source.segment, s.query.Prefixes[alternative.Prefix], 0, completion, func() error { return s.markSelected(completion) })
 	m.marked.RetainAll(m.candidates)
+	err = cmp.Or(err, s.removeHiddenCompletions(m.marked, alternative))
 	m.unmatched.RemoveAll(m.marked)
 	return err
 }
@@ -286,13 +288,13 @@ func (s *matcher) markSelected(postings *segment.Postings) error {
 func (s *matcher) intersectPostings(documents documentSet, postings *segment.Postings) error {
 	if postings.Levels != nil {
 		intersectLevels(documents, postings.Levels)
-		return s.lookup.AddWork(len(postings.Levels) / 8)
+		return cmp.Or(s.removeHiddenMatches(documents, postings), s.lookup.AddWork(len(postings.Levels)/8))
 	}
 	s.selection.reset(documents)
 	s.matches.marked.ResetEmpty(len(s.source.ordinals))
 	err := s.markSelected(postings)
 	documents.RetainAll(s.matches.marked)
-	return err
+	return cmp.Or(err, s.removeHiddenMatches(documents, postings))
 }
 
 // listUnbounded returns documents of s.source as pending ones, which are valid until the next call.

@@ -27,8 +27,7 @@ type OverlayMatch struct {
 
 type overlay struct {
 	matches []OverlayMatch
-	// query is the result of relaxPlan, and clauses are those that it lacks.
-	query   *queryplan.Plan
+	// clauses are those that the result of relaxPlan lacks.
 	clauses []queryplan.Clause
 	// ordinals has the documents of matches, and segments is parallel to those of the view.
 	ordinals documentSet
@@ -109,7 +108,7 @@ func (l *Lookup) SetOverlay(matches []OverlayMatch, statistics *Statistics) erro
 	if err := checkStatistics(l.query, statistics); err != nil || len(matches) == 0 {
 		return err
 	}
-	o := &overlay{matches: matches, query: relaxPlan(l.query), clauses: l.query.Clauses, segments: make([]segmentOverlay, len(l.view.segments))}
+	o := &overlay{matches: matches, clauses: l.query.Clauses, segments: make([]segmentOverlay, len(l.view.segments))}
 	o.ordinals.ResetEmpty(len(l.view.locations))
 	locator, weights := documentLocator{view: l.view}, make([]float64, len(matches))
 	var isAdded documentSet
@@ -142,7 +141,7 @@ func (l *Lookup) SetOverlay(matches []OverlayMatch, statistics *Statistics) erro
 // runRelaxed calls run with the relaxed plan in place of l.query, and with the overlay applied to clauses and scores.
 func (l *Lookup) runRelaxed(run func() error) error {
 	defer func(strict *queryplan.Plan) { l.query, l.appliedOverlay = strict, nil }(l.query)
-	l.query, l.appliedOverlay = l.overlay.query, l.overlay
+	l.query, l.appliedOverlay = relaxPlan(l.query), l.overlay
 	return run()
 }
 

@@ -189,7 +189,7 @@ func (e *evaluator) findStarts(s *queryplan.Sequence, documents []*evaluation) (
 	bodyStart, end := e.loadLayout(source, first.document).BodyStart, source.GetStart(first.document+1)
 	findPositions := func(term string) []uint32 {
 		var postings segment.Postings
-		if postings.Reset(source, source.FindTerm([]byte(term))); postings.GetCount() == 0 {
+		if postings.Reset(source, source.FindTerm([]byte(e.lookup.namespace.FormatTerm(term)))); postings.GetCount() == 0 {
 			return nil
 		}
 		e.reader.positions = postings.AppendRange(e.reader.positions[:0], base, end)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
@@ -41,6 +42,10 @@ func (v *View) BuildStatisticsTable(documentShare float64, key NoiseKey, yield f
 			return nil, err
 		}
 		err = source.VisitPostings(func(term []byte, postings *segment.Postings) {
+			if analysis.GetNamespace(term) != analysis.PlainNamespace {
+				yield()
+				return
+			}
 			sampled := sampledTerm{hashTerm(term, key.getHashSeed()), liveShare * float32(postings.DocumentCount)}
 			// The earlier versions of one document, in other segments, must not add up to a frequent term.
 			if !postings.HasExactDocumentCount() || len(s.deleted) > 0 && postings.DocumentCount <= maxExaminedDocuments {

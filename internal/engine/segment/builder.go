@@ -33,6 +33,8 @@ type Document struct {
 	KeyHash, TextTimestamp uint64
 	Title, Body            []byte
 	ContentType            document.ContentType
+	// Sections are all those of the text, in its order.
+	Sections []document.Section
 }
 
 // Builder turns batches of documents into segments. It is not safe for concurrent use. Keep it for
@@ -48,6 +50,7 @@ type Builder struct {
 	sorter      termSorter
 	runs        termRunWriter
 	writer      writer
+	sections    sectionBuilder
 }
 
 // NewBuilder returns a Builder that analyzes text with scheme.
@@ -58,19 +61,21 @@ func NewBuilder(scheme *analysis.Scheme) *Builder {
 }
 
 // SetStepHook makes Finish call onStep after each of its steps, most of which take microseconds.
-func (b *Builder) SetStepHook(onStep func()) { b.inverter.onStep = onStep }
+func (b *Builder) SetStepHook(onStep func()) {
+	b.inverter.onStep, b.sections.inverter.onStep = onStep, onStep
+}
 
 // IsFull reports whether the batch should end to keep the process within about maxMemoryBytes, or to bound the memory of
 // its terms. Finish then discards them.
 func (b *Builder) IsFull(maxMemoryBytes int64) bool {
 	maxOccurrenceCount := max((maxMemoryBytes-fixedMemoryBytes)/memoryBytesPerOccurrence, minFullOccurrenceCount)
-	occurrenceCount := b.inverter.getOccurrenceCount() + b.runs.byteCount/runBytesPerOccurrence
+	occurrenceCount := b.inverter.getOccurrenceCount() + b.sections.inverter.getOccurrenceCount() + b.runs.byteCount/runBytesPerOccurrence
 	return b.analyzer.GetTermCount() >= fullTermCount || int64(occurrenceCount) >= maxOccurrenceCount
 }
 
 // EstimateMemory returns about the bytes that b takes to finish the batch, and then retains.
 func (b *Builder) EstimateMemory() int64 {
-	occurrenceCount := max(b.inverter.getOccurrenceCount(), len(b.inverter.positions))
+	occurrenceCount := max(b.inverter.getOccurrenceCount(), len(b.inverter.positions)) + max(b.sections.inverter.getOccurrenceCount(), len(b.sections.inverter.positions))
 	return int64(b.analyzer.GetTermCount())*memoryBytesPerTerm + int64(occurrenceCount)*memoryBytesPerOccurrence +
 		fieldBytesPerOccurrence*int64(cap(b.title.Terms)+cap(b.title.Variants)+cap(b.body.Terms)+cap(b.body.Variants))
 }
@@ -79,34 +84,44 @@ func (b *Builder) EstimateMemory() int64 {
 // section, its terms take about as much memory as in a segment.
 func (b *Builder) Add(document Document) {
 	if b.analyzer.GetTermCount() >= fullTermCount {
-		b.writeRun(&b.inverter, b.analyzer, 0)
+		b.writeBatchRuns()
 		b.analyzer.TrimCache()
 	}
 	if b.TryAdd(document) {
 		return
+	} else if len(document.Sections) > 0 {
+		b.addRunsWithSections(&document)
+		return
 	}
 	start := uint32(b.writer.documents.positionCount)
-	b.addSections(document.Title, analysis.GetTitleType(document.ContentType), &b.title, start)
-	b.addSections(document.Body, document.ContentType, &b.body, start+getPositionCount(&b.title))
-	b.writer.documents.addDocument(&document, &b.title, &b.body)
+	b.addRuns(document.Title, analysis.GetTitleType(document.ContentType), &b.title, start, analysis.PlainNamespace)
+	b.addRuns(document.Body, document.ContentType, &b.body, start+getPositionCount(&b.title), analysis.PlainNamespace)
+	b.writer.documents.addDocument(&document, &b.title, &b.body, nil)
 	b.title, b.body = analysis.Field{}, analysis.Field{}
 }
 
-// addSections writes a run for each section of text, whose first position is start.
-func (b *Builder) addSections(text []byte, contentType document.ContentType, field *analysis.Field, start uint32) {
+// addRuns writes a run in each of namespaces for each analyzed part of text, whose first position is start.
+func (b *Builder) addRuns(text []byte, contentType document.ContentType, field *analysis.Field, start uint32, namespaces ...analysis.Namespace) {
 	var section inverter
 	_ = b.scheme.AnalyzeSections(text, contentType, field, func(analyzer *analysis.Analyzer, occurrences []analysis.FieldVariant) error {
 		firstPosition := field.Positions[occurrences[0].TokenIndex]
-		section.addSection(field, occurrences, firstPosition)
-		b.writeRun(&section, analyzer, start+firstPosition)
+		for _, namespace := range namespaces {
+			section.addSection(field, occurrences, firstPosition)
+			b.writeRun(namespace, &section, analyzer, start+firstPosition)
+		}
 		return nil // So AnalyzeSections cannot fail.
 	})
 }
 
 // writeRun moves the occurrences of source, with base added to their positions, to a new run.
-func (b *Builder) writeRun(source *inverter, analyzer *analysis.Analyzer, base uint32) {
-	b.visitTerms(source, analyzer, func(text []byte, positions []uint32) { b.runs.addTerm(text, base, positions) })
+func (b *Builder) writeRun(namespace analysis.Namespace, source *inverter, analyzer *analysis.Analyzer, base uint32) {
+	b.visitTermsIn(namespace, source, analyzer, func(text []byte, positions []uint32) { b.runs.addTerm(text, base, positions) })
 	b.runs.finishRun()
+}
+
+func (b *Builder) writeBatchRuns() {
+	b.writeRun(analysis.PlainNamespace, &b.inverter, b.analyzer, 0)
+	b.writeRun(analysis.CompleteNamespace, &b.sections.inverter, b.analyzer, 0)
 }
 
 // TryAdd is Add for a title and a body of one section each. Otherwise it returns false, and the batch is unchanged.
@@ -114,6 +129,8 @@ func (b *Builder) TryAdd(document Document) bool {
 	if !b.analyzer.TryAnalyzeContent(document.Title, analysis.GetTitleType(document.ContentType), &b.title) ||
 		!b.analyzer.TryAnalyzeContent(document.Body, document.ContentType, &b.body) {
 		return false
+	} else if len(document.Sections) > 0 {
+		return b.tryAddWithSections(&document)
 	}
 	b.addFields(&document)
 	return true
@@ -129,7 +146,7 @@ func BuildAnalyzed(scheme *analysis.Scheme, analyzer *analysis.Analyzer, documen
 
 // addFields appends document, whose analysis is in b.title and b.body.
 func (b *Builder) addFields(document *Document) {
-	titleStart, bodyStart := b.writer.documents.addDocument(document, &b.title, &b.body)
+	titleStart, bodyStart := b.writer.documents.addDocument(document, &b.title, &b.body, nil)
 	b.inverter.addField(&b.title, titleStart)
 	b.inverter.addField(&b.body, bodyStart)
 	if len(document.Title)+len(document.Body) > maxRetainedTextBytes {
@@ -146,6 +163,7 @@ func (b *Builder) FinishInPlace() *Segment {
 	return b.finishBatch(func() {
 		if len(b.runs.runs) == 0 && b.inverter.getOccurrenceCount() >= minLentPositionCount {
 			b.visitTerms(&b.inverter, b.analyzer, b.addTermInPlace)
+			b.visitTermsIn(analysis.CompleteNamespace, &b.sections.inverter, b.analyzer, b.writer.addTerm)
 		} else {
 			b.writeTerms()
 		}
@@ -180,9 +198,10 @@ func (b *Builder) finishBatch(writeTerms func()) *Segment {
 func (b *Builder) writeTerms() {
 	if len(b.runs.runs) == 0 {
 		b.visitTerms(&b.inverter, b.analyzer, b.writer.addTerm)
+		b.visitTermsIn(analysis.CompleteNamespace, &b.sections.inverter, b.analyzer, b.writer.addTerm)
 		return
 	}
-	b.writeRun(&b.inverter, b.analyzer, 0)
+	b.writeBatchRuns()
 	b.runs.mergeRuns(b.writer.addTerm)
 }
 

@@ -65,7 +65,7 @@ type documentRank struct{ document, ends uint32 }
 
 // NewChunkTable derives the table of s. It must be called inside a read.
 func (s *Segment) NewChunkTable() *ChunkTable {
-	documentCount, maxChunkCount := uint32(s.documents.count), s.totals.Chunks+uint64(s.countEmptyBodies())
+	documentCount, maxChunkCount := uint32(s.documents.count), s.totals.Chunks+s.totals.SectionChunks+uint64(s.countEmptyBodies())
 	shift := min(uint32(bits.Len64(maxChunksPerCell*uint64(s.GetPositionCount())/(maxChunkCount+1)|1)-1), maxCellShift)
 	t := &ChunkTable{
 		rows: make([]chunkRow, 0, firstChunk+maxChunkCount+rowGroupSize), cells: make([]uint32, s.GetPositionCount()>>shift+2),

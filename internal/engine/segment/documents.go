@@ -47,6 +47,8 @@ func getColumnsSize(documentCount int, positionCount uint32) int {
 // Counts are the collection statistics of a set of documents.
 type Counts struct {
 	Documents, TitleTokens, Chunks, ChunkTokens uint64
+	// SectionChunks are those of sections, which no other count includes. No score may depend on it.
+	SectionChunks uint64
 }
 
 // Add adds other to c.
@@ -55,6 +57,7 @@ func (c *Counts) Add(other Counts) {
 	c.TitleTokens += other.TitleTokens
 	c.Chunks += other.Chunks
 	c.ChunkTokens += other.ChunkTokens
+	c.SectionChunks += other.SectionChunks
 }
 
 // Subtract subtracts other from c.
@@ -63,6 +66,7 @@ func (c *Counts) Subtract(other Counts) {
 	c.TitleTokens -= other.TitleTokens
 	c.Chunks -= other.Chunks
 	c.ChunkTokens -= other.ChunkTokens
+	c.SectionChunks -= other.SectionChunks
 }
 
 // documentTable holds one column per access pattern, so that scoring touches only starts and lengths.
@@ -226,8 +230,8 @@ func (s *Segment) GetTextTimestamp(document int) uint64 { return s.readIdentity(
 func (s *Segment) GetCounts(document int) Counts {
 	var layout Layout
 	layout.Reset(s, uint32(document))
-	chunkTokenCount := s.readRecord(document).chunkTokenCount
-	return Counts{Documents: 1, TitleTokens: uint64(layout.TitleLength), Chunks: uint64(layout.chunkCount), ChunkTokens: chunkTokenCount}
+	chunkTokenCount, sectionChunkCount := s.readRecord(document).chunkTokenCount, layout.countSectionChunks()
+	return Counts{1, uint64(layout.TitleLength), uint64(layout.chunkCount - sectionChunkCount), chunkTokenCount, uint64(sectionChunkCount)}
 }
 
 // documentWriter accumulates a document table. Its table is incomplete until completeTable.
@@ -256,19 +260,25 @@ func (w *documentWriter) addRow(keyHash, textTimestamp uint64, counts Counts, ma
 	t.identities = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(t.identities, keyHash), textTimestamp)
 	t.starts = binary.LittleEndian.AppendUint32(t.starts, start)
 	t.lengths = binary.LittleEndian.AppendUint64(t.lengths, counts.TitleTokens|uint64(maxChunkLength)<<32)
-	t.lengths = binary.LittleEndian.AppendUint64(t.lengths, uint64(regularLength)|counts.Chunks<<32)
+	t.lengths = binary.LittleEndian.AppendUint64(t.lengths, uint64(regularLength)|(counts.Chunks+counts.SectionChunks)<<32)
 	t.recordOffsets = binary.LittleEndian.AppendUint32(t.recordOffsets, uint32(w.records.getSize()))
 	w.totals.Add(counts)
 	w.positionCount += uint64(positionCount)
 	return start
 }
 
-// addDocument appends an analyzed document, and returns what to add to the positions of its title and body.
-func (w *documentWriter) addDocument(document *Document, title, body *analysis.Field) (titleStart, bodyStart uint32) {
+// addDocument appends an analyzed document, and returns what to add to the positions of its title and body. Unless sections is nil, body is its joined field.
+func (w *documentWriter) addDocument(document *Document, title, body *analysis.Field, sections *sectionLayout) (titleStart, bodyStart uint32) {
 	counts, maxChunkLength := Counts{Documents: 1, TitleTokens: uint64(len(title.Terms)), Chunks: uint64(len(body.Chunks))}, uint32(0)
-	for _, chunk := range body.Chunks {
+	byteCount := len(document.Body)
+	if sections != nil {
+		counts.Chunks, counts.SectionChunks, byteCount = uint64(sections.bodyChunkCount), counts.Chunks-uint64(sections.bodyChunkCount), sections.maxByteCount
+	}
+	for i, chunk := range body.Chunks {
 		length := uint32(chunk.EndToken - chunk.StartToken)
-		counts.ChunkTokens += uint64(length)
+		if uint64(i) < counts.Chunks {
+			counts.ChunkTokens += uint64(length)
+		}
 		maxChunkLength = max(maxChunkLength, length)
 	}
 	// An empty document takes a position too, which limits the documents that start in one granule.
@@ -278,7 +288,7 @@ func (w *documentWriter) addDocument(document *Document, title, body *analysis.F
 	w.records.appendUvarint(uint64(len(document.ID)))
 	copy(w.records.extend(len(document.ID)), document.ID)
 	w.records.appendUvarint(counts.ChunkTokens)
-	w.appendLayout(getPositionCount(title), body, getChunkWidth(regularLength, positionCount), uint(bits.Len(uint(len(document.Body)))))
+	w.appendLayout(getPositionCount(title), body, sections, getChunkWidth(regularLength, positionCount), uint(bits.Len(uint(byteCount))))
 	return titleStart, titleStart + getPositionCount(title)
 }
 

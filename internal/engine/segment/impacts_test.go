@@ -28,7 +28,7 @@ func checkImpacts(t *testing.T, s *Segment, term string, scheme *analysis.Scheme
 	var layout Layout
 	postings.Reset(s, s.FindTerm([]byte(term)))
 	completions, boost := s.FindCompletions([]byte(term)), scheme.Scorer.TitleBoost
-	for _, totals := range []Counts{s.totals, {1, 1, 1, 1}, {1, 50, 1, 900}} {
+	for _, totals := range []Counts{s.totals, {1, 1, 1, 1, 0}, {1, 50, 1, 900, 0}} {
 		saturations := NewFieldSaturations(NewSaturation(&scheme.Scorer), totals)
 		titleStep, chunkStep := s.GetImpactSteps(&saturations)
 		for _, expected := range expectedPostings {

@@ -3,6 +3,7 @@ package segment
 import (
 	"math/bits"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
@@ -49,6 +50,10 @@ type Layout struct {
 	runCounts   []chunkRun
 	frequencies []ChunkFrequency
 	columns     []uint32 // of compareFrequencies
+
+	// From the record. The last two are unspecified without sections.
+	sectionCount, bodyChunkCount int
+	sectionStarts                [document.MaxSectionCount]uint32
 }
 
 // chunkRun is the chunks that contain a position. It is never empty, and end is exclusive.
@@ -80,12 +85,17 @@ func computeRegularLength(title, body *analysis.Field, maxChunkLength, stride ui
 	return length
 }
 
-func (w *documentWriter) appendLayout(bodyStart uint32, body *analysis.Field, positionWidth, offsetWidth uint) {
+func (w *documentWriter) appendLayout(bodyStart uint32, body *analysis.Field, sections *sectionLayout, positionWidth, offsetWidth uint) {
 	chunkCount := len(body.Chunks)
 	checkpointCount := (getPositionCount(body) + checkpointInterval - 1) / checkpointInterval
 	w.records.appendUvarint(uint64(bodyStart))
 	w.records.appendUvarint(uint64(checkpointCount))
-	w.records.appendUvarint(uint64(offsetWidth))
+	if sections == nil {
+		w.records.appendUvarint(uint64(offsetWidth))
+	} else {
+		w.records.appendUvarint(uint64(len(sections.starts))<<sectionCountShift | uint64(offsetWidth))
+		w.appendSectionTable(sections)
+	}
 
 	w.column = resize(w.column, chunkPositionColumnCount*chunkCount)
 	for i, chunk := range body.Chunks {
@@ -161,6 +171,9 @@ func (l *Layout) loadRecord() {
 	checkpointCount, offset := readUvarint(r.data, offset)
 	offsetWidth, offset := readUvarint(r.data, offset)
 	l.BodyStart, l.checkpointCount = l.start+uint32(bodyStart), int(uint32(checkpointCount))
+	if l.sectionCount = 0; offsetWidth>>sectionCountShift != 0 {
+		offset, offsetWidth = l.loadSectionTable(r.data, offset, offsetWidth>>sectionCountShift), offsetWidth%(1<<sectionCountShift)
+	}
 	positionCount := getUint32(l.table.starts, int(l.document)+1) - l.start
 	l.chunkPositions = packedArray{r.data, 8 * uint(offset), getChunkWidth(l.regularLength, positionCount)}
 	l.byteOffsets = l.chunkPositions.getFollowing(chunkPositionColumnCount*l.chunkCount, uint(offsetWidth))
@@ -220,9 +233,9 @@ func (l *Layout) findChunkRange(position uint32) (first, end uint32) {
 	return first, end
 }
 
-// GetByteRange returns a range of the body, inside the chunk and about checkpointInterval positions
-// long at most, in which the token at position starts. The chunk must contain position.
-func (s *Segment) GetByteRange(document, chunk, position uint32) (start, end uint32) {
+// GetByteRange returns a range of the body or of a section, inside the chunk and about checkpointInterval positions
+// long at most, in which the token at position starts. The chunk must contain position. sectionNumber is that of Layout.FindSection.
+func (s *Segment) GetByteRange(document, chunk, position uint32) (start, end uint32, sectionNumber int) {
 	var l Layout
 	l.Reset(s, document)
 	s.readRecord(int(document))
@@ -234,7 +247,7 @@ func (s *Segment) GetByteRange(document, chunk, position uint32) (start, end uin
 		// Tokens that a filter made from one character share their start.
 		end = min(end, l.byteOffsets.get(2*l.chunkCount+checkpoint+1)+1)
 	}
-	return start, end
+	return start, end, l.FindSection(position)
 }
 
 // CutTitle returns the number of the document's increasing positions that are in its title, and the others.

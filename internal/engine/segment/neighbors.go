@@ -5,6 +5,8 @@ import (
 	"sort"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
 const (
@@ -159,7 +161,7 @@ func (m *EditMatcher) followTerm(term []byte) {
 	}
 }
 
-// appendNextTarget appends a string above term, before which no later term matches, to the empty target. It returns nil if
+// appendNextTarget appends a string above term, before which no later term matches, to target. It returns nil if
 // none matches at all. It must follow followTerm.
 func (m *EditMatcher) appendNextTarget(target, term []byte) []byte {
 	rest := term[len(m.path):]
@@ -183,7 +185,7 @@ func (m *EditMatcher) appendNextTarget(target, term []byte) []byte {
 	}
 }
 
-// appendLowestRunes appends r to target, which is m.path, and then the lowest runes with which a match can continue.
+// appendLowestRunes appends r to target, which ends with m.path, and then the lowest runes with which a match can continue.
 func (m *EditMatcher) appendLowestRunes(target []byte, r rune) []byte {
 	var states [lookaheadRuneCount]editState
 	state := &m.states[len(m.path)]
@@ -197,16 +199,16 @@ func (m *EditMatcher) appendLowestRunes(target []byte, r rune) []byte {
 	return target
 }
 
-// VisitMatches visits the matching terms of s in order, or else the shortest matching prefixes. text is valid until visit returns.
-func (m *EditMatcher) VisitMatches(s *Segment, visit func(text []byte)) (seekCount int) {
+// VisitMatches visits the matching terms of s in order, or else the shortest matching prefixes. text omits namespace, and is valid until visit returns.
+func (m *EditMatcher) VisitMatches(s *Segment, namespace analysis.Namespace, visit func(text []byte)) (seekCount int) {
 	it := &m.terms
 	it.dictionary, it.offset, it.termCount, it.length = &s.dictionary, 0, 0, 0
-	for target := append(make([]byte, 0, 64), 0); target != nil && it.seekForward(target); seekCount++ {
-		term := it.getTerm()
+	for target := append(append(make([]byte, 0, 64), namespace...), 0); target != nil && it.seekForward(target) && analysis.GetNamespace(it.getTerm()) == namespace; seekCount++ {
+		term := it.getTerm()[len(namespace):]
 		if m.followTerm(term); m.isPathAccepted() && (m.isPrefix || len(m.path) == len(term)) {
 			visit(m.path)
 		}
-		target = m.appendNextTarget(target[:0], term)
+		target = m.appendNextTarget(target[:len(namespace)], term)
 	}
 	return seekCount
 }

@@ -34,7 +34,7 @@ const (
 	headerDictionaryOffset = 24
 	headerTermIndexOffset  = 28
 	headerTitleTokenCount  = 32
-	headerChunkCount       = 40
+	headerChunkCount       = 40 // and then that of sections, in 4 bytes each
 	headerChunkTokenCount  = 48
 	headerPositionCount    = 56
 	headerParameters       = 60
@@ -96,10 +96,11 @@ func parseSegment(data []byte, file *File, fileOffset int) (*Segment, error) {
 		file:       file,
 		fileOffset: fileOffset,
 		totals: Counts{
-			Documents:   uint64(documentCount),
-			TitleTokens: binary.LittleEndian.Uint64(data[headerTitleTokenCount:]),
-			Chunks:      binary.LittleEndian.Uint64(data[headerChunkCount:]),
-			ChunkTokens: binary.LittleEndian.Uint64(data[headerChunkTokenCount:]),
+			Documents:     uint64(documentCount),
+			TitleTokens:   binary.LittleEndian.Uint64(data[headerTitleTokenCount:]),
+			Chunks:        uint64(readField(headerChunkCount)),
+			SectionChunks: uint64(readField(headerChunkCount + 4)),
+			ChunkTokens:   binary.LittleEndian.Uint64(data[headerChunkTokenCount:]),
 		},
 		documents:        parseDocumentTable(data[headerSize:], documentCount, positionCount, decodeParameters(data[headerParameters:])),
 		dictionary:       parseDictionary(blocks, data[terms:termIndex], data[termIndex:end]),

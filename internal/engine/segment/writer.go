@@ -82,7 +82,7 @@ func (w *writer) finish(addTerms func()) (*Segment, error) {
 	binary.LittleEndian.PutUint32(header[headerExtensionOffset:], uint32(termIndexOffset+termIndexEntrySize*len(w.dictionary.combinedImpacts)))
 	table.encodeParameters(header[headerParameters:])
 	binary.LittleEndian.PutUint64(header[headerTitleTokenCount:], totals.TitleTokens)
-	binary.LittleEndian.PutUint64(header[headerChunkCount:], totals.Chunks)
+	binary.LittleEndian.PutUint64(header[headerChunkCount:], totals.SectionChunks<<32|totals.Chunks)
 	binary.LittleEndian.PutUint64(header[headerChunkTokenCount:], totals.ChunkTokens)
 
 	var padding [wordSize]byte

@@ -56,7 +56,12 @@ func (q query) listVariantTerms(w *word) (terms []string) {
 
 func (x *Index) measureExactShare(document *analyzedDocument, q query) float64 {
 	words := q.words
-	countTerm := func(term string) int { return len(document.titlePositions[term]) + len(document.bodyPositions[term]) }
+	countTerm := func(term string) (count int) {
+		for _, text := range document.texts {
+			count += len(text[term])
+		}
+		return count
+	}
 	var exactWeight, totalWeight float64
 	words = slices.DeleteFunc(slices.Clone(words), func(w *word) bool { return w == nil || w.isPrefix || len(w.Alternatives[0].Terms) > 1 })
 	for _, w := range words[:min(len(words), 32)] {
@@ -93,7 +98,7 @@ func (x *Index) measureAdjacentShare(document *analyzedDocument, q query) float6
 		}
 		weight := min(x.weighTerm(q, first.Text), x.weighTerm(q, second.Text))
 		pairCount, totalWeight = pairCount+1, totalWeight+weight
-		if document.titlePositions.hasPair(first.Text, second.Text, maxDistance) || document.bodyPositions.hasPair(first.Text, second.Text, maxDistance) {
+		if slices.ContainsFunc(document.texts, func(text termPositions) bool { return text.hasPair(first.Text, second.Text, maxDistance) }) {
 			adjacentWeight += weight
 		}
 	}

@@ -182,7 +182,8 @@ func (d *analyzedDocument) matchesNode(n node, matchAny bool) bool {
 		return n.isNegated != d.matchesList(n.children, matchAny, 1)
 	default:
 		return n.isNegated != slices.ContainsFunc(n.sequences, func(s sequence) bool {
-			return len(d.titlePositions.findStarts(s.Sequence)) > 0 || !s.isTitleOnly && len(d.bodyPositions.findStarts(s.Sequence)) > 0 ||
+			hasSequence := func(text termPositions) bool { return len(text.findStarts(s.Sequence)) > 0 }
+			return hasSequence(d.texts[0]) || !s.isTitleOnly && slices.ContainsFunc(d.texts[1:], hasSequence) ||
 				slices.ContainsFunc(d.fields, func(field analyzedField) bool { return field.containsSequence(s) })
 		})
 	}

@@ -19,6 +19,8 @@ type Document struct {
 	ID, Title, Body string
 	// Fields has the texts of the elements of each attribute.
 	Fields map[string][]string
+	// Sections has the texts of those that the user may read. Statistics omit them.
+	Sections []string
 }
 
 // Request is a query with its options.
@@ -50,11 +52,12 @@ type Index struct {
 }
 
 type analyzedDocument struct {
-	id                            string
-	titlePositions, bodyPositions termPositions
-	title                         passage
-	chunks                        []passage
-	fields                        []analyzedField
+	id string
+	// texts has the positions in the title, in the body, and in each section.
+	texts  []termPositions
+	title  passage
+	chunks []passage
+	fields []analyzedField
 }
 
 // A passage is a unit of scoring: a title or a chunk.
@@ -81,11 +84,10 @@ func NewIndex(scheme *analysis.Scheme, documents []Document) *Index {
 		body := []byte(document.Body)
 		titleTokens, bodyTokens := scheme.AnalyzeWithMarkers([]byte(document.Title)), scheme.AnalyzeWithMarkers(body)
 		analyzed := analyzedDocument{
-			id:             document.ID,
-			fields:         analyzeFields(scheme, document.Fields),
-			titlePositions: collectPositions(titleTokens),
-			bodyPositions:  collectPositions(bodyTokens),
-			title:          x.titles.addPassage(titleTokens),
+			id:     document.ID,
+			fields: analyzeFields(scheme, document.Fields),
+			texts:  []termPositions{collectPositions(titleTokens), collectPositions(bodyTokens)},
+			title:  x.titles.addPassage(titleTokens),
 		}
 		for _, chunk := range scheme.SplitChunks(body, bodyTokens) {
 			analyzed.chunks = append(analyzed.chunks, x.chunks.addPassage(bodyTokens[chunk.StartToken:chunk.EndToken]))
@@ -97,9 +99,20 @@ func NewIndex(scheme *analysis.Scheme, documents []Document) *Index {
 		for term := range terms {
 			x.documentCounts[term]++
 		}
+		for _, section := range document.Sections {
+			analyzed.addSection(scheme, []byte(section))
+		}
 		x.documents = append(x.documents, analyzed)
 	}
 	return x
+}
+
+func (d *analyzedDocument) addSection(scheme *analysis.Scheme, text []byte) {
+	tokens, unused := scheme.AnalyzeWithMarkers(text), statistics{documentFrequencies: map[string]int{}}
+	d.texts = append(d.texts, collectPositions(tokens))
+	for _, chunk := range scheme.SplitChunks(text, tokens) {
+		d.chunks = append(d.chunks, unused.addPassage(tokens[chunk.StartToken:chunk.EndToken]))
+	}
 }
 
 // Search returns every match, by descending score and then by ID. matchAny selects the operator "or".
@@ -174,7 +187,7 @@ func (x *Index) scoreTerms(document *analyzedDocument, terms []weightedTerm) flo
 
 // scorePrefix returns the score of the best term that prefix matches, without its inverse document frequency.
 func (x *Index) scorePrefix(document *analyzedDocument, prefix analysis.Sequence) (score float64) {
-	for _, positions := range []termPositions{document.titlePositions, document.bodyPositions} {
+	for _, positions := range document.texts {
 		for term := range positions {
 			if matchesTerm(prefix, 0, term) {
 				score = max(score, x.scoreTerms(document, []weightedTerm{{term, 1, 1}}))

@@ -68,7 +68,7 @@ func (x *Index) CountCandidates(words []*pb.Correction, editCount int) (counted 
 			if document.matchesNode(node{sequences: spellings}, false) {
 				result.DocumentCount = min(result.DocumentCount+1, typo.CommonDocumentCount)
 			}
-			for _, positions := range []termPositions{document.titlePositions, document.bodyPositions} {
+			for _, positions := range document.texts {
 				x.collectCandidates(termsByText, positions, word, spellings[0].Sequence, editCount)
 			}
 			for text, terms := range termsByText {

@@ -1,0 +1,246 @@
+package search
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
+	"github.com/genswitch/genswitch/internal/engine/segment"
+)
+
+// The documents in which the user may read a section take a pass of their own, in analysis.CompleteNamespace. All others take the usual pass,
+// whose terms no section has. If a document also has unreadable sections, its postings still bound its score, and removeHidden
+// keeps their positions from every decision.
+
+// Sections tells a search which sections its user may read.
+type Sections struct {
+	// GetAccess returns the readable ones among the sections that are present in a document's text.
+	GetAccess func(Ordinal) (readable, present document.SectionSet)
+	// MayBePartial is false if no document has both readable and unreadable sections.
+	MayBePartial bool
+}
+
+// sectionSearch is the state of a Lookup with Sections.
+type sectionSearch struct {
+	Sections
+	plainQuery, completeQuery *queryplan.Plan
+	// These are buffers.
+	layout    segment.Layout
+	documents []uint32
+	partial   documentSet
+}
+
+// SetSections lets Search, FindMatches and CountCandidates match the readable sections. Without it they match none.
+func (l *Lookup) SetSections(sections Sections) {
+	if !canSpanSections(l.query.Clauses) && !canSpanSections(l.query.Words) {
+		l.sections = &sectionSearch{Sections: sections, plainQuery: l.query, completeQuery: buildCompletePlan(l.query, sections.MayBePartial)}
+	}
+}
+
+// canSpanSections reports whether a phrase has more removed words in a row than separate two sections. Matching it would measure the unreadable one between two others.
+func canSpanSections(clauses []queryplan.Clause) bool {
+	hasLongGap := func(s queryplan.Sequence) bool {
+		var previous uint32
+		for _, token := range s.Tokens {
+			if token.Offset-previous > segment.MinSectionGap {
+				return true
+			}
+			previous = token.Offset
+		}
+		return s.LastOffset-previous > segment.MinSectionGap
+	}
+	return slices.ContainsFunc(clauses, func(c queryplan.Clause) bool {
+		return slices.ContainsFunc(c.Alternatives, hasLongGap) || slices.ContainsFunc(c.Conjunctions, canSpanSections)
+	})
+}
+
+func qualifyPrefix(namespace analysis.Namespace, prefix queryplan.Prefix) queryplan.Prefix {
+	return queryplan.Prefix{Text: namespace.FormatTerm(prefix.Text), Stem: namespace.FormatTerm(prefix.Stem)}
+}
+
+// buildCompletePlan returns q for analysis.CompleteNamespace. Its terms keep their indexes, and so their statistics.
+func buildCompletePlan(q *queryplan.Plan, mayBePartial bool) *queryplan.Plan {
+	complete, byteCount := *q, 0
+	complete.Terms, complete.Prefixes, complete.Boosts.Pairs = slices.Clone(q.Terms), slices.Clone(q.Prefixes), slices.Clone(q.Boosts.Pairs)
+	for _, term := range q.Terms {
+		byteCount += len(analysis.CompleteNamespace) + len(term.Text)
+	}
+	texts := make([]byte, 0, byteCount)
+	for i, term := range q.Terms {
+		if start := len(texts); len(term.Text) > 0 {
+			texts = analysis.CompleteNamespace.AppendTerm(texts, term.Text)
+			complete.Terms[i].Text = texts[start:]
+		}
+	}
+	for i, prefix := range q.Prefixes {
+		complete.Prefixes[i] = qualifyPrefix(analysis.CompleteNamespace, prefix)
+	}
+	for i, pair := range q.Boosts.Pairs {
+		complete.Boosts.Pairs[i].MaxDistance = min(pair.MaxDistance, segment.MinSectionGap)
+	}
+	if mayBePartial {
+		complete.ExcludedTerms = nil // Postings alone would decide on these. The clauses have them too.
+	}
+	return &complete
+}
+
+// getPlainPrefix returns an element of the query's prefixes without l.namespace.
+func (l *Lookup) getPlainPrefix(index int) queryplan.Prefix {
+	if l.sections != nil {
+		return l.sections.plainQuery.Prefixes[index]
+	}
+	return l.query.Prefixes[index]
+}
+
+// hasReadableSection reports whether a document belongs to the pass in analysis.CompleteNamespace.
+func (s *sectionSearch) hasReadableSection(ordinal Ordinal) bool {
+	readable, _ := s.GetAccess(ordinal)
+	return readable != 0
+}
+
+// enterNamespace selects the plan of namespace, and returns options that accept only the documents of its pass. The caller must return to analysis.PlainNamespace.
+func (l *Lookup) enterNamespace(namespace analysis.Namespace, options Options) Options {
+	s, isComplete := l.sections, namespace == analysis.CompleteNamespace
+	if l.query, l.namespace, l.hidesSections = s.plainQuery, namespace, isComplete && s.MayBePartial; isComplete {
+		l.query = s.completeQuery
+	}
+	return rejectOrdinals(options, func(ordinal Ordinal) bool { return s.hasReadableSection(ordinal) != isComplete })
+}
+
+// searchWithSections merges the pages of both passes. Sections mostly raise a score, so their pass finds the threshold.
+func (l *Lookup) searchWithSections(ctx context.Context, options Options) ([]Hit, error) {
+	if options.FillPage != nil {
+		return l.fillPageWithSections(ctx, options)
+	}
+	hits, err := l.searchNamespace(ctx, l.enterNamespace(analysis.CompleteNamespace, options))
+	if options = l.enterNamespace(analysis.PlainNamespace, options); err != nil {
+		return nil, err
+	} else if len(hits) > 0 && len(hits) == options.Limit {
+		options.MinScore = max(options.MinScore, hits[len(hits)-1].Score)
+	}
+	others, err := l.searchNamespace(ctx, options)
+	return mergeHits(hits, others, options.Limit), err
+}
+
+// fillPageWithSections fills the page once, and then scores the hits with readable sections again.
+func (l *Lookup) fillPageWithSections(ctx context.Context, options Options) ([]Hit, error) {
+	hits, err := l.searchNamespace(ctx, options)
+	indexes := map[Ordinal]int{}
+	for i, hit := range hits {
+		if l.sections.hasReadableSection(hit.Ordinal) {
+			indexes[hit.Ordinal] = i
+		}
+	}
+	if err != nil || len(indexes) == 0 {
+		return hits, err
+	}
+	defer l.enterNamespace(analysis.PlainNamespace, options)
+	options.FillPage = func(page Page) error {
+		for ordinal, i := range indexes {
+			page.OfferDocument(hits[i].SortKey, ordinal)
+		}
+		return nil
+	}
+	scored, err := l.searchNamespace(ctx, l.enterNamespace(analysis.CompleteNamespace, options))
+	for _, hit := range scored {
+		hits[indexes[hit.Ordinal]] = hit
+	}
+	return hits, err
+}
+
+// findMatchesWithSections is FindMatches. A pass may list documents that belong to the other, which matters only where the two disagree.
+func (l *Lookup) findMatchesWithSections(ctx context.Context, options Options, acceptsEach bool, ordinals *bitset.BitSet) error {
+	var complete bitset.BitSet
+	err := l.findNamespaceMatches(ctx, l.enterNamespace(analysis.CompleteNamespace, options), acceptsEach, &complete)
+	if options = l.enterNamespace(analysis.PlainNamespace, options); err != nil {
+		return err
+	} else if err := l.findNamespaceMatches(ctx, options, acceptsEach, ordinals); err != nil {
+		return err
+	}
+	complete.InPlaceSymmetricDifference(ordinals)
+	matches := documentSet(ordinals.Words())
+	for ordinal := range documentSet(complete.Words()).ListBits {
+		if l.sections.hasReadableSection(Ordinal(ordinal)) {
+			matches[ordinal/64] ^= 1 << (ordinal % 64)
+		}
+	}
+	return l.AddWork(positionCost * int(complete.Count()))
+}
+
+// removeHidden removes those of a document's increasing positions that are in an unreadable section.
+func (l *Lookup) removeHidden(source *snapshot, number uint32, positions []uint32) []uint32 {
+	if !l.hidesSections || len(positions) == 0 {
+		return positions
+	}
+	return l.sections.retainReadable(source, number, positions)
+}
+
+func (s *sectionSearch) retainReadable(source *snapshot, number uint32, positions []uint32) []uint32 {
+	readable, present := s.GetAccess(source.ordinals[number])
+	if readable == present {
+		return positions
+	}
+	s.layout.Reset(source.segment, number)
+	return s.layout.RetainSections(positions, readable)
+}
+
+// removePartial moves the documents of s.source with both readable and unreadable sections from documents to the result, which is valid until the next call.
+func (s *matcher) removePartial(documents documentSet) []uint32 {
+	sections := s.lookup.sections
+	sections.documents = sections.documents[:0]
+	for number := range documents.ListBits {
+		if readable, present := sections.GetAccess(s.source.ordinals[number]); readable != 0 && readable != present {
+			sections.documents = append(sections.documents, number)
+		}
+	}
+	for _, number := range sections.documents {
+		documents.RemoveBit(number)
+	}
+	return sections.documents
+}
+
+// removeHiddenMatches removes those of documents, which all have a term, that have it only in unreadable sections.
+func (s *matcher) removeHiddenMatches(documents documentSet, postings *segment.Postings) error {
+	if !s.lookup.hidesSections {
+		return nil
+	}
+	partial := s.removePartial(documents)
+	s.reader.visitDocuments(s.source.segment, &postings.PositionList, partial, func(number uint32, positions []uint32) {
+		if len(s.lookup.removeHidden(s.source, number, positions)) > 0 {
+			documents.AddBit(number)
+		}
+	})
+	return s.lookup.AddWork(positionsPerSeek * len(partial))
+}
+
+// removeHiddenCompletions is removeHiddenMatches for the documents that have a completion of alternative, which is only a prefix.
+func (s *matcher) removeHiddenCompletions(documents documentSet, alternative *queryplan.Sequence) error {
+	if !s.lookup.hidesSections {
+		return nil
+	}
+	partial := &s.lookup.sections.partial
+	partial.ResetEmpty(len(s.source.ordinals))
+	for _, number := range s.removePartial(documents) {
+		partial.AddBit(number)
+	}
+	return cmp.Or(s.visitCompleted(alternative, *partial, func(number, _ uint32) { documents.AddBit(number) }), s.lookup.CheckpointError)
+}
+
+// listNamespaces returns those in which l may find a word.
+func (l *Lookup) listNamespaces() []analysis.Namespace {
+	namespaces := []analysis.Namespace{analysis.PlainNamespace, analysis.CompleteNamespace}
+	if l.sections == nil {
+		return namespaces[:1]
+	}
+	return namespaces
+}
+
+// isPositionHidden reports whether a position of a document is in an unreadable section. It requires SetSections.
+func (l *Lookup) isPositionHidden(source *snapshot, number, position uint32) bool {
+	return len(l.sections.retainReadable(source, number, []uint32{position})) == 0
+}
