@@ -1352,8 +1352,10 @@ type PartitionRead struct {
 	IsWitnessed bool `protobuf:"varint,4,opt,name=is_witnessed,json=isWitnessed,proto3" json:"is_witnessed,omitempty"`
 	// The router needs no rejection_timestamp before this position.
 	MinRejectionTimestamp uint64 `protobuf:"fixed64,5,opt,name=min_rejection_timestamp,json=minRejectionTimestamp,proto3" json:"min_rejection_timestamp,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// If not 0, Score returns at most this many hits, and has_more does not cover the matches after them.
+	MaxHitCount   uint32 `protobuf:"varint,6,opt,name=max_hit_count,json=maxHitCount,proto3" json:"max_hit_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionRead) Reset() {
@@ -1417,6 +1419,13 @@ func (x *PartitionRead) GetIsWitnessed() bool {
 func (x *PartitionRead) GetMinRejectionTimestamp() uint64 {
 	if x != nil {
 		return x.MinRejectionTimestamp
+	}
+	return 0
+}
+
+func (x *PartitionRead) GetMaxHitCount() uint32 {
+	if x != nil {
+		return x.MaxHitCount
 	}
 	return 0
 }
@@ -2551,13 +2560,14 @@ const file_query_proto_rawDesc = "" +
 	"principals\x12K\n" +
 	"\x12membership_changes\x18\x19 \x01(\v2\x1c.genswitch.v1.MembershipListR\x11membershipChanges\x12/\n" +
 	"\x13confirmed_timestamp\x18\x1a \x01(\x06R\x12confirmedTimestampB\x17\n" +
-	"\x15_membership_timestamp\"\xe2\x01\n" +
+	"\x15_membership_timestamp\"\x86\x02\n" +
 	"\rPartitionRead\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x06R\fminTimestamp\x12.\n" +
 	"\x13max_write_timestamp\x18\x03 \x01(\x06R\x11maxWriteTimestamp\x12!\n" +
 	"\fis_witnessed\x18\x04 \x01(\bR\visWitnessed\x126\n" +
-	"\x17min_rejection_timestamp\x18\x05 \x01(\x06R\x15minRejectionTimestamp\"\xce\x02\n" +
+	"\x17min_rejection_timestamp\x18\x05 \x01(\x06R\x15minRejectionTimestamp\x12\"\n" +
+	"\rmax_hit_count\x18\x06 \x01(\rR\vmaxHitCount\"\xce\x02\n" +
 	"\x11StatisticsRequest\x12;\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1b.genswitch.v1.PartitionReadR\n" +

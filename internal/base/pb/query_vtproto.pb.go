@@ -436,6 +436,7 @@ func (m *PartitionRead) CloneVT() *PartitionRead {
 	r.MaxWriteTimestamp = m.MaxWriteTimestamp
 	r.IsWitnessed = m.IsWitnessed
 	r.MinRejectionTimestamp = m.MinRejectionTimestamp
+	r.MaxHitCount = m.MaxHitCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1476,6 +1477,9 @@ func (this *PartitionRead) EqualVT(that *PartitionRead) bool {
 		return false
 	}
 	if this.MinRejectionTimestamp != that.MinRejectionTimestamp {
+		return false
+	}
+	if this.MaxHitCount != that.MaxHitCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3312,6 +3316,11 @@ func (m *PartitionRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxHitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxHitCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.MinRejectionTimestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MinRejectionTimestamp))
@@ -4841,6 +4850,9 @@ func (m *PartitionRead) SizeVT() (n int) {
 	}
 	if m.MinRejectionTimestamp != 0 {
 		n += 9
+	}
+	if m.MaxHitCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxHitCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8898,6 +8910,25 @@ func (m *PartitionRead) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.MinRejectionTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxHitCount", wireType)
+			}
+			m.MaxHitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxHitCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,6 +31,7 @@ func (s *Search) scoreWithGuess() (home *pb.SearchResponse, areOthersValid bool,
 	request := s.buildScoreRequest(s.parts, principals, nil)
 	if request.Search, request.IsGuess, s.ExtraRound = guessed, true, ExtraGuess; s.isRanked() {
 		request.MinScore = new(0.0)
+		s.limitHitCounts(request.Partitions)
 	}
 	home, others, err := s.requestHome(request)
 	if slices.ContainsFunc(guessErrorCodes, func(code apierror.Code) bool { return apierror.HasCode(err, code) }) {

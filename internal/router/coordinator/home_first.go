@@ -33,7 +33,7 @@ var ExtraRoundNames = [...]string{"none", "texts", "user", "guess", "threshold",
 // FindPageFromTable answers the query of an organization that has a table of statistics, usually with one call for each partition.
 // Unless s.Guesser has a guess, the home partition resolves the user and scores first. It returns neither a page nor an error
 // if FindPage of a new Search must answer instead: if the partitions must agree on the query's expansion, for a total or a sort
-// without a right guess, and if the user's memberships change. guessedGenerationID is that of FindPage.
+// without a right guess, if the user's memberships change, and if one partition has improbably many hits of the page. guessedGenerationID is that of FindPage.
 func (s *Search) FindPageFromTable(memory *Memory, guessedGenerationID uint64) (*pb.SearchResponse, error) {
 	if q := s.query; s.needsBatches() || q.Statistics == nil && (q.CorrectsTypos || parser.MayHaveCondition(q)) {
 		return nil, nil
@@ -44,7 +44,7 @@ func (s *Search) FindPageFromTable(memory *Memory, guessedGenerationID uint64) (
 	s.RecallTokens(memory)
 	defer s.RecordAnswers(memory)
 	page, err := s.scoreFromTable()
-	if page == nil || err != nil {
+	if page == nil || err != nil || s.mayLackHits(page) {
 		return nil, err
 	}
 	home := s.parts[0].answer
@@ -86,6 +86,7 @@ func (s *Search) scoreFromTable() (*pb.SearchResponse, error) {
 		// Any recent ACL would cost a third round, which FindPage avoids.
 		return nil, nil
 	} else if home == nil && err == nil {
+		s.parts[0].maxHitCount = 0
 		home, _, err = s.requestHome(s.buildScoreRequest(s.parts[:1], nil, nil))
 	}
 	if home == nil || err != nil {

@@ -64,7 +64,7 @@ func (s *Search) requestScores(parts []*part, principals *pb.Principals, minScor
 	}
 	answers, err := s.cluster.Score(s.buildScoreRequest(parts, principals, minScore))
 	for i := 0; i < len(parts) && err == nil; i++ {
-		err = s.acceptScores(parts[i], answers[i])
+		parts[i].maxHitCount, err = 0, s.acceptScores(parts[i], answers[i])
 	}
 	return err
 }

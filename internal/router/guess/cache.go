@@ -17,9 +17,9 @@ import (
 
 const (
 	maxCacheBytes = 128 << 20
-	// copyLifetime bounds for how long a copy can stay wrong, as after a recovery.
+	// After copyLifetime, a copy is used only until the next fetch has replaced it. It can stay wrong after a recovery.
 	copyLifetime = 5 * time.Minute
-	// One in searchesPerFetch searches without a copy fetches it. That spares quiet organizations, and spreads the fetches of all routers after a cutover.
+	// One in searchesPerFetch searches that need a copy fetches it. That spares quiet organizations, and spreads the fetches of all routers after a cutover.
 	searchesPerFetch = 16
 )
 
@@ -55,14 +55,14 @@ func (c *Cache) getCopies() *otter.Cache[Key, *Copy] {
 // FindCopy returns nil unless c has a current copy.
 func (c *Cache) FindCopy(key Key) *Copy {
 	copied, isFound := c.getCopies().GetIfPresent(key)
-	if isFound && copied.isExpired() {
+	if isFound && copied.isOutdated.Load() {
 		c.copies.Invalidate(key)
 		return nil
 	}
 	return copied
 }
 
-// SampleSearch follows a search that could have used a copy, and may call fetch in the background. fetch must end by itself.
+// SampleSearch follows a search whose copy NeedsFetch, and may call fetch in the background. fetch must end by itself.
 func (c *Cache) SampleSearch(key Key, fetch FetchFunc) {
 	if rand.IntN(searchesPerFetch) != 0 {
 		return

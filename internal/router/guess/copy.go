@@ -14,13 +14,13 @@ import (
 )
 
 const (
-	// A router parses no query over maxQueryBytes, and follows at most maxPrincipals of one user.
-	maxQueryBytes, maxPrincipals = 1 << 10, 512
+	// A router parses no query over maxQueryBytes, whose plan can take megabytes, and follows at most maxPrincipals of one user.
+	maxQueryBytes, maxPrincipals = 4 << 10, 512
 	// entryOverheadBytes approximates the heap of a membership beyond its names.
 	entryOverheadBytes = 64
 )
 
-// Copy is that of one organization and generation. It is safe for concurrent use.
+// Copy is that of one organization and generation, and implements coordinator.Guesser. It is safe for concurrent use.
 type Copy struct {
 	generationID uint64
 	scheme       *analysis.Scheme
@@ -30,7 +30,6 @@ type Copy struct {
 	fetchTime    time.Time
 	initialBytes uint32
 	isOutdated   atomic.Bool
-	peakUtilization
 
 	mutex sync.Mutex
 	// groups has those that each principal is directly in, at timestamp.
@@ -55,7 +54,8 @@ func newCopy(key Key, source *pb.HomeCopy, scheme *analysis.Scheme, thesauri *pa
 	return c
 }
 
-func (c *Copy) isExpired() bool { return c.isOutdated.Load() || time.Since(c.fetchTime) > copyLifetime }
+// NeedsFetch reports whether c is nil, or older than copyLifetime.
+func (c *Copy) NeedsFetch() bool { return c == nil || time.Since(c.fetchTime) > copyLifetime }
 
 // resolveUser returns nil if the user has over maxPrincipals.
 func (c *Copy) resolveUser(user string) *pb.Principals {
@@ -94,46 +94,37 @@ func (c *Copy) applyChanges(changes *pb.MembershipList) {
 	}
 }
 
-// Guesser implements coordinator.Guesser for one search.
-type Guesser struct {
-	*Copy
-	partitionCount int
-}
-
-// NewGuesser returns the guesser for a search of partitionCount partitions.
-func (c *Copy) NewGuesser(partitionCount int) Guesser { return Guesser{c, partitionCount} }
-
 // GuessSearch implements coordinator.Guesser.
-func (g Guesser) GuessSearch(query *pb.SearchRequest) (*pb.SearchRequest, *pb.Principals) {
+func (c *Copy) GuessSearch(query *pb.SearchRequest) (*pb.SearchRequest, *pb.Principals) {
 	// A later page has both a generation and statistics.
-	if g.table == nil || len(query.Query) > maxQueryBytes || query.After == nil && (query.GenerationId != 0 || query.Statistics != nil) {
+	if c.table == nil || len(query.Query) > maxQueryBytes || query.After == nil && (query.GenerationId != 0 || query.Statistics != nil) {
 		return nil, nil
 	}
 	if query.After == nil {
-		parsed := parser.ParseRequest(g.scheme, query, g.environment)
+		parsed := parser.ParseRequest(c.scheme, query, c.environment)
 		query = query.CloneVT()
-		query.GenerationId, query.Statistics = g.generationID, search.EncodeTableStatistics(parsed.Plan, g.table, query.ListsTerms)
+		query.GenerationId, query.Statistics = c.generationID, search.EncodeTableStatistics(parsed.Plan, c.table, query.ListsTerms)
 		query.Statistics.Expansion = parsed.GetExpansion()
 	}
-	principals := g.resolveUser(query.User)
-	if principals == nil || g.prefersThreshold(query, g.partitionCount) {
+	principals := c.resolveUser(query.User)
+	if principals == nil {
 		return nil, nil
 	}
 	return query, principals
 }
 
 // GetTimestamp implements coordinator.Guesser.
-func (g Guesser) GetTimestamp() uint64 {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.timestamp
+func (c *Copy) GetTimestamp() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.timestamp
 }
 
 // RecordHomeAnswer implements coordinator.Guesser. An answer without changes has refused the guess, or cannot keep the copy current.
-func (g Guesser) RecordHomeAnswer(answer *pb.SearchResponse) {
+func (c *Copy) RecordHomeAnswer(answer *pb.SearchResponse) {
 	if answer.MembershipChanges != nil {
-		g.applyChanges(answer.MembershipChanges)
-	} else if g.table != nil {
-		g.isOutdated.Store(true)
+		c.applyChanges(answer.MembershipChanges)
+	} else if c.table != nil {
+		c.isOutdated.Store(true)
 	}
 }

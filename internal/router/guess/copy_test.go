@@ -3,7 +3,6 @@ package guess
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -36,7 +35,7 @@ func newTestSource(t *testing.T, texts ...string) (*pb.HomeCopy, *analysis.Schem
 
 func TestCopyFollowsNestedGroupsAndChangesThatArriveOutOfOrder(t *testing.T) {
 	source, scheme := newTestSource(t, "user:ann>group:a", "group:a>group:b", "group:b>group:a", "user:bob>group:c")
-	guesser := newCopy(testKey, source, scheme, nil).NewGuesser(2)
+	guesser := newCopy(testKey, source, scheme, nil)
 	requireNames := func(expected string) {
 		t.Helper()
 		query, principals := guesser.GuessSearch(&pb.SearchRequest{Org: testKey.Org, User: "ann", Query: "vpn"})
@@ -57,43 +56,12 @@ func TestCopyGuessesNothingCostly(t *testing.T) {
 	}
 	source, scheme := newTestSource(t, texts...)
 	for name, query := range map[string]*pb.SearchRequest{"many groups": {User: "many"}, "long query": {Query: strings.Repeat("a ", maxQueryBytes)}} {
-		guessed, _ := newCopy(testKey, source, scheme, nil).NewGuesser(2).GuessSearch(query)
+		guessed, _ := newCopy(testKey, source, scheme, nil).GuessSearch(query)
 		require.Nil(t, guessed, name)
 	}
 }
 
-func TestBusyNodesMakeARankedSearchAskTheHomePartitionFirst(t *testing.T) {
-	source, scheme := newTestSource(t)
-	copied := newCopy(testKey, source, scheme, nil)
-	listUnguessed := func() (names []string) {
-		for name, test := range map[string]struct {
-			termCount, frequency, partitionCount int
-			countsTotal                          bool
-		}{
-			"short": {2, minHomeFirstPostings, 8, false}, "long": {40, minHomeFirstPostings, 8, false}, "rare": {2, 10, 8, false},
-			"few partitions": {2, minHomeFirstPostings, minHomeFirstPartitions - 1, false}, "total": {2, minHomeFirstPostings, 8, true},
-		} {
-			statistics := &pb.Statistics{TableId: 1, ChunkFrequencies: slices.Repeat([]uint64{uint64(test.frequency)}, test.termCount)}
-			query := &pb.SearchRequest{After: &pb.SearchAfter{}, Statistics: statistics, CountTotal: test.countsTotal}
-			if guessed, _ := copied.NewGuesser(test.partitionCount).GuessSearch(query); guessed == nil {
-				names = append(names, name)
-			}
-		}
-		return names
-	}
-	// Each search has one node with load, and seven idle ones.
-	for _, test := range []struct {
-		load     float32
-		expected []string
-	}{{2, nil}, {5, nil}, {20, []string{"short", "long"}}, {1, nil}} {
-		for i := range 8 * 20 {
-			copied.RecordReport(&pb.NodeReport{CoreCount: 8, Load: []float32{test.load, 0}[min(i%8, 1)]})
-		}
-		require.ElementsMatch(t, test.expected, listUnguessed(), "load %v", test.load)
-	}
-}
-
-func TestCacheFetchesOnceAndDropsACopyThatIsOutdatedOrOld(t *testing.T) {
+func TestCacheFetchesOnceAndDropsAnOutdatedCopyButKeepsAnOldOne(t *testing.T) {
 	source, scheme := newTestSource(t)
 	fakeclock.RunTest(t, func(t *testing.T) {
 		var cache Cache
@@ -111,10 +79,13 @@ func TestCacheFetchesOnceAndDropsACopyThatIsOutdatedOrOld(t *testing.T) {
 			require.Equal(t, 1, fetchCount)
 			return cache.FindCopy(testKey)
 		}
-		fetchCopy().NewGuesser(2).RecordHomeAnswer(&pb.SearchResponse{})
+		fetchCopy().RecordHomeAnswer(&pb.SearchResponse{})
 		require.Nil(t, cache.FindCopy(testKey))
-		require.NotNil(t, fetchCopy())
+		copied := fetchCopy()
+		require.False(t, copied.NeedsFetch())
 		time.Sleep(copyLifetime)
-		require.Nil(t, cache.FindCopy(testKey))
+		require.Same(t, copied, cache.FindCopy(testKey))
+		require.True(t, copied.NeedsFetch())
+		require.False(t, fetchCopy().NeedsFetch())
 	})
 }

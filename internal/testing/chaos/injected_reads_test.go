@@ -131,7 +131,7 @@ func searchUnconfirmedPut(s *defectScript) error {
 func grantAfterRemovalDuringSearch(s *defectScript) error {
 	org := s.selectDocumentOutsideHome()
 	// No router guesses so long a query, so the home partition answers first.
-	searchHomeFirst := s.newSearchStep(func(search *history.Search) { search.Router, search.Query = 0, search.Query+strings.Repeat(" ", 1<<10) })
+	searchHomeFirst := s.newSearchStep(func(search *history.Search) { search.Router, search.Query = 0, search.Query+strings.Repeat(" ", 4<<10) })
 	return runInOrder(s.injectBugs, s.newWriteStep(s.document.NewACL()), func() error { return s.waitForGuesses(org) }, func() error {
 		return s.runWithOverlay(delayTraffic(s.cluster.Nodes, s.cluster.Routers[:1]), func() error {
 			var search errgroup.Group

@@ -97,7 +97,7 @@ func (w *worker) searchPartition(v *view, answer *pb.SearchResponse) error {
 type rankLimits struct {
 	minScore                                 float64
 	maxWriteTimestamp, minRejectionTimestamp uint64
-	maxAttributeBytes                        int
+	maxAttributeBytes, maxHitCount           int
 }
 
 // rankDocuments fills answer, except for its texts and its read token. It calls getSubject once it has a slot.
@@ -111,7 +111,7 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	answer.Stale, answer.AclTimestamp, answer.MinScore = v.IsStale, uint64(v.Catalog.ACLRevision), limits.minScore
 	answer.LagMilliseconds = uint64(v.Lag.Milliseconds())
 	// One more hit than the limit tells whether another page follows.
-	options := search.Options{Limit: int(request.Limit) + 1, MinScore: limits.minScore}
+	options := search.Options{Limit: min(int(request.Limit)+1, cmp.Or(limits.maxHitCount, math.MaxInt)), MinScore: limits.minScore}
 	if request.Statistics != nil {
 		options.Statistics = search.DecodeStatistics(request.Statistics)
 	} else if options.Statistics, err = w.findStatistics(v, lookup); err == nil {

@@ -26,7 +26,7 @@ func (c *call) scorePartitions(request *pb.ScoreRequest, answers []*pb.SearchRes
 	threshold := pageThreshold{limit: int(c.request.Limit), minScore: request.GetMinScore()}
 	var scoredCount atomic.Int64
 	return c.runTasks(func(w *worker, i int) (err error) {
-		v, limits := &c.views[i], rankLimits{threshold.getMinScore(), c.reads[i].MaxWriteTimestamp, c.reads[i].MinRejectionTimestamp, int(request.MaxAttributeBytes)}
+		v, limits := &c.views[i], rankLimits{threshold.getMinScore(), c.reads[i].MaxWriteTimestamp, c.reads[i].MinRejectionTimestamp, int(request.MaxAttributeBytes), int(c.reads[i].MaxHitCount)}
 		var answer *pb.SearchResponse
 		if request.Principals == nil || request.IsGuess && v.isHome(c.request.Org) {
 			answer, err = w.scoreHome(i, request, limits)
