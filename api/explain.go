@@ -26,12 +26,13 @@ type Explanation struct {
 	Factor float64          `json:"factor"`
 	Score  float64          `json:"score"`
 	Title  FieldExplanation `json:"title"`
-	// Chunk is the best of ChunkCount chunks: the bytes ChunkStart to ChunkEnd of the body.
-	Chunk      FieldExplanation `json:"chunk"`
-	ChunkIndex int              `json:"chunk_index"`
-	ChunkCount int              `json:"chunk_count"`
-	ChunkStart int              `json:"chunk_start"`
-	ChunkEnd   int              `json:"chunk_end"`
+	// Chunk is the best of ChunkCount chunks: the bytes ChunkStart to ChunkEnd of the body, or of the section ChunkSection.
+	Chunk        FieldExplanation `json:"chunk"`
+	ChunkIndex   int              `json:"chunk_index"`
+	ChunkCount   int              `json:"chunk_count"`
+	ChunkStart   int              `json:"chunk_start"`
+	ChunkEnd     int              `json:"chunk_end"`
+	ChunkSection string           `json:"chunk_section,omitempty"`
 	// Fields has the words and phrases of the query that the attributes in the scheme's "fields" contain.
 	Fields []FieldMatch `json:"fields,omitempty"`
 }

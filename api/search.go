@@ -120,9 +120,11 @@ type Hit struct {
 	Score   float64 `json:"score"`
 	Title   string  `json:"title"`
 	Snippet string  `json:"snippet,omitempty"`
+	// SnippetSection names the section that Snippet is from. It is empty for the body.
+	SnippetSection string `json:"snippet_section,omitempty"`
 	// Highlights are byte ranges in Snippet, with exclusive ends.
 	Highlights [][2]int `json:"highlights,omitzero"`
-	// Passages are the best chunks of the body, by descending score.
+	// Passages are the best chunks of the body and of the readable sections, by descending score.
 	Passages []Passage `json:"passages,omitzero"`
 	// TitleHighlights are byte ranges in Title.
 	TitleHighlights [][2]int `json:"title_highlights,omitzero"`
@@ -130,11 +132,13 @@ type Hit struct {
 	Attributes Attributes `json:"attributes,omitzero"`
 }
 
-// Passage is a whole chunk of a body.
+// Passage is a whole chunk of a body or of a section.
 type Passage struct {
+	// Section is empty for the body.
+	Section string `json:"section,omitempty"`
 	// Text has no markup.
 	Text string `json:"text"`
-	// Start and End are byte offsets in the body, and End is exclusive.
+	// Start and End are byte offsets in the body or in Section, and End is exclusive.
 	Start int     `json:"start"`
 	End   int     `json:"end"`
 	Score float64 `json:"score"`

@@ -186,6 +186,7 @@ func formatHits(query *pb.SearchRequest, hits []*pb.Hit) (_ []hitJSON, err error
 		formatted[i].Hit = api.Hit{ID: hit.Id, Version: hit.Version, Score: hit.Score, Title: text.GetTitle()}
 		if query.Snippets {
 			formatted[i].Snippet, formatted[i].Highlights = new(text.GetSnippet()), formatHighlights(text.GetHighlights())
+			formatted[i].SnippetSection = text.GetSnippetSection()
 		}
 		if query.PassageCount > 0 {
 			formatted[i].Passages = formatPassages(text.GetPassages())

@@ -21,7 +21,7 @@ func setTextOptions(query *pb.SearchRequest, body *api.SearchRequest) error {
 func formatPassages(passages []*pb.Passage) []api.Passage {
 	formatted := make([]api.Passage, len(passages))
 	for i, passage := range passages {
-		formatted[i] = api.Passage{Text: passage.Text, Start: int(passage.Start), End: int(passage.End), Score: passage.Score}
+		formatted[i] = api.Passage{Section: passage.Section, Text: passage.Text, Start: int(passage.Start), End: int(passage.End), Score: passage.Score}
 	}
 	return formatted
 }

@@ -405,13 +405,14 @@ func (x *CandidateRequest) GetEditCount() uint32 {
 	return 0
 }
 
-// A chunk of a body.
+// A chunk of a body, or of the section that it names.
 type Passage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	Start         uint32                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	End           uint32                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
 	Score         float64                `protobuf:"fixed64,4,opt,name=score,proto3" json:"score,omitempty"`
+	Section       string                 `protobuf:"bytes,5,opt,name=section,proto3" json:"section,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +475,13 @@ func (x *Passage) GetScore() float64 {
 	return 0
 }
 
+func (x *Passage) GetSection() string {
+	if x != nil {
+		return x.Section
+	}
+	return ""
+}
+
 var File_expansion_proto protoreflect.FileDescriptor
 
 const file_expansion_proto_rawDesc = "" +
@@ -512,12 +520,13 @@ const file_expansion_proto_rawDesc = "" +
 	"principals\x12.\n" +
 	"\x05words\x18\x02 \x03(\v2\x18.genswitch.v1.CorrectionR\x05words\x12\x1d\n" +
 	"\n" +
-	"edit_count\x18\x03 \x01(\rR\teditCount\"[\n" +
+	"edit_count\x18\x03 \x01(\rR\teditCount\"u\n" +
 	"\aPassage\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\rR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\rR\x03end\x12\x14\n" +
-	"\x05score\x18\x04 \x01(\x01R\x05scoreB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\x05score\x18\x04 \x01(\x01R\x05score\x12\x18\n" +
+	"\asection\x18\x05 \x01(\tR\asectionB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_expansion_proto_rawDescOnce sync.Once

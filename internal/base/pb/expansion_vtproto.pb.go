@@ -187,6 +187,7 @@ func (m *Passage) CloneVT() *Passage {
 	r.Start = m.Start
 	r.End = m.End
 	r.Score = m.Score
+	r.Section = m.Section
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -455,6 +456,9 @@ func (this *Passage) EqualVT(that *Passage) bool {
 		return false
 	}
 	if this.Score != that.Score {
+		return false
+	}
+	if this.Section != that.Section {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -861,6 +865,13 @@ func (m *Passage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Section) > 0 {
+		i -= len(m.Section)
+		copy(dAtA[i:], m.Section)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Section)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if f := math.Float64bits(float64(m.Score)); f != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(f))
@@ -1049,6 +1060,10 @@ func (m *Passage) SizeVT() (n int) {
 	}
 	if math.Float64bits(float64(m.Score)) != 0 {
 		n += 9
+	}
+	l = len(m.Section)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2047,6 +2062,38 @@ func (m *Passage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Score = float64(math.Float64frombits(v))
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Section", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Section = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -716,7 +716,7 @@ func (x *SearchRequest) GetIsWitnessed() bool {
 	return false
 }
 
-// An immutable stored text, and the byte range of its body in which a match starts.
+// An immutable stored text, and the byte range of its body or of a section in which a match starts.
 type TextReference struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	DocumentHash uint64                 `protobuf:"fixed64,1,opt,name=document_hash,json=documentHash,proto3" json:"document_hash,omitempty"`
@@ -725,8 +725,12 @@ type TextReference struct {
 	MatchEnd     uint32                 `protobuf:"varint,4,opt,name=match_end,json=matchEnd,proto3" json:"match_end,omitempty"`
 	// If not 0, Score has omitted the hit's attributes, and FetchTexts returns them. It is the hit's write_timestamp.
 	AttributesTimestamp uint64 `protobuf:"fixed64,5,opt,name=attributes_timestamp,json=attributesTimestamp,proto3" json:"attributes_timestamp,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// 1 plus the index of the section that has the match, or 0 for the body.
+	SectionNumber uint32 `protobuf:"varint,6,opt,name=section_number,json=sectionNumber,proto3" json:"section_number,omitempty"`
+	// A document.SectionSet. No other section is read.
+	ReadableSections uint32 `protobuf:"fixed32,7,opt,name=readable_sections,json=readableSections,proto3" json:"readable_sections,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TextReference) Reset() {
@@ -794,6 +798,20 @@ func (x *TextReference) GetAttributesTimestamp() uint64 {
 	return 0
 }
 
+func (x *TextReference) GetSectionNumber() uint32 {
+	if x != nil {
+		return x.SectionNumber
+	}
+	return 0
+}
+
+func (x *TextReference) GetReadableSections() uint32 {
+	if x != nil {
+		return x.ReadableSections
+	}
+	return 0
+}
+
 // What a hit shows of its text.
 type HitText struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -805,10 +823,12 @@ type HitText struct {
 	// For a reference with an attributes_timestamp, unless is_superseded.
 	Attributes []byte `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// The document has been written since attributes_timestamp.
-	IsSuperseded  bool       `protobuf:"varint,6,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
-	Passages      []*Passage `protobuf:"bytes,120,rep,name=passages,proto3" json:"passages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSuperseded bool `protobuf:"varint,6,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	// The name of the section that snippet is from, or empty for the body.
+	SnippetSection string     `protobuf:"bytes,7,opt,name=snippet_section,json=snippetSection,proto3" json:"snippet_section,omitempty"`
+	Passages       []*Passage `protobuf:"bytes,120,rep,name=passages,proto3" json:"passages,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HitText) Reset() {
@@ -881,6 +901,13 @@ func (x *HitText) GetIsSuperseded() bool {
 		return x.IsSuperseded
 	}
 	return false
+}
+
+func (x *HitText) GetSnippetSection() string {
+	if x != nil {
+		return x.SnippetSection
+	}
+	return ""
 }
 
 func (x *HitText) GetPassages() []*Passage {
@@ -1102,7 +1129,7 @@ type SearchResponse struct {
 	MembershipTimestamp *uint64 `protobuf:"fixed64,70,opt,name=membership_timestamp,json=membershipTimestamp,proto3,oneof" json:"membership_timestamp,omitempty"`
 	// Only in the reply to Score, as in PartitionStatistics.
 	HistoryId uint64 `protobuf:"fixed64,22,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	// An ACL that was written after this position, which is at most acl_timestamp, has kept no document off the answer.
+	// No ACL and no section that was written after this position has kept a document off the answer.
 	RejectionTimestamp uint64 `protobuf:"fixed64,23,opt,name=rejection_timestamp,json=rejectionTimestamp,proto3" json:"rejection_timestamp,omitempty"`
 	// Only in the home partition's reply to a Score without principals or with is_guess. They are unset, like all other fields,
 	// if the organization has no table of statistics, or if the guess has another generation or other statistics.
@@ -2489,14 +2516,16 @@ const file_query_proto_rawDesc = "" +
 	"\rquery_version\x18| \x01(\rR\fqueryVersion\x12\x1f\n" +
 	"\vlists_terms\x18\x18 \x01(\bR\n" +
 	"listsTerms\x12!\n" +
-	"\fis_witnessed\x18\x19 \x01(\bR\visWitnessedJ\x04\b\x0f\x10\x10\"\xc3\x01\n" +
+	"\fis_witnessed\x18\x19 \x01(\bR\visWitnessedJ\x04\b\x0f\x10\x10\"\x97\x02\n" +
 	"\rTextReference\x12#\n" +
 	"\rdocument_hash\x18\x01 \x01(\x06R\fdocumentHash\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vmatch_start\x18\x03 \x01(\rR\n" +
 	"matchStart\x12\x1b\n" +
 	"\tmatch_end\x18\x04 \x01(\rR\bmatchEnd\x121\n" +
-	"\x14attributes_timestamp\x18\x05 \x01(\x06R\x13attributesTimestamp\"\xfc\x01\n" +
+	"\x14attributes_timestamp\x18\x05 \x01(\x06R\x13attributesTimestamp\x12%\n" +
+	"\x0esection_number\x18\x06 \x01(\rR\rsectionNumber\x12+\n" +
+	"\x11readable_sections\x18\a \x01(\aR\x10readableSections\"\xa5\x02\n" +
 	"\aHitText\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\tR\x05title\x12\x18\n" +
 	"\asnippet\x18\x02 \x01(\tR\asnippet\x12\x1e\n" +
@@ -2507,7 +2536,8 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x05 \x01(\fR\n" +
 	"attributes\x12#\n" +
-	"\ris_superseded\x18\x06 \x01(\bR\fisSuperseded\x121\n" +
+	"\ris_superseded\x18\x06 \x01(\bR\fisSuperseded\x12'\n" +
+	"\x0fsnippet_section\x18\a \x01(\tR\x0esnippetSection\x121\n" +
 	"\bpassages\x18x \x03(\v2\x15.genswitch.v1.PassageR\bpassages\"\xa5\x02\n" +
 	"\x03Hit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +

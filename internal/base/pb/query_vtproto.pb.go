@@ -242,6 +242,8 @@ func (m *TextReference) CloneVT() *TextReference {
 	r.MatchStart = m.MatchStart
 	r.MatchEnd = m.MatchEnd
 	r.AttributesTimestamp = m.AttributesTimestamp
+	r.SectionNumber = m.SectionNumber
+	r.ReadableSections = m.ReadableSections
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -261,6 +263,7 @@ func (m *HitText) CloneVT() *HitText {
 	r.Title = m.Title
 	r.Snippet = m.Snippet
 	r.IsSuperseded = m.IsSuperseded
+	r.SnippetSection = m.SnippetSection
 	if rhs := m.Highlights; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1166,6 +1169,12 @@ func (this *TextReference) EqualVT(that *TextReference) bool {
 	if this.AttributesTimestamp != that.AttributesTimestamp {
 		return false
 	}
+	if this.SectionNumber != that.SectionNumber {
+		return false
+	}
+	if this.ReadableSections != that.ReadableSections {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1210,6 +1219,9 @@ func (this *HitText) EqualVT(that *HitText) bool {
 		return false
 	}
 	if this.IsSuperseded != that.IsSuperseded {
+		return false
+	}
+	if this.SnippetSection != that.SnippetSection {
 		return false
 	}
 	if len(this.Passages) != len(that.Passages) {
@@ -2723,6 +2735,17 @@ func (m *TextReference) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadableSections != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ReadableSections))
+		i--
+		dAtA[i] = 0x3d
+	}
+	if m.SectionNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SectionNumber))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.AttributesTimestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AttributesTimestamp))
@@ -2797,6 +2820,13 @@ func (m *HitText) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if len(m.SnippetSection) > 0 {
+		i -= len(m.SnippetSection)
+		copy(dAtA[i:], m.SnippetSection)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SnippetSection)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.IsSuperseded {
 		i--
@@ -4605,6 +4635,12 @@ func (m *TextReference) SizeVT() (n int) {
 	if m.AttributesTimestamp != 0 {
 		n += 9
 	}
+	if m.SectionNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SectionNumber))
+	}
+	if m.ReadableSections != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4643,6 +4679,10 @@ func (m *HitText) SizeVT() (n int) {
 	}
 	if m.IsSuperseded {
 		n += 2
+	}
+	l = len(m.SnippetSection)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Passages) > 0 {
 		for _, e := range m.Passages {
@@ -7269,6 +7309,35 @@ func (m *TextReference) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.AttributesTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SectionNumber", wireType)
+			}
+			m.SectionNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SectionNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadableSections", wireType)
+			}
+			m.ReadableSections = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadableSections = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7598,6 +7667,38 @@ func (m *HitText) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsSuperseded = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnippetSection", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SnippetSection = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Passages", wireType)

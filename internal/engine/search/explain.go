@@ -27,9 +27,10 @@ type Explanation struct {
 	MatchesID     bool
 	Score, Factor float64
 	Title, Chunk  FieldExplanation
-	// Chunk describes the best of ChunkCount chunks, which is the bytes ChunkStart to ChunkEnd of the body.
+	// Chunk describes the best of ChunkCount chunks, which is the bytes ChunkStart to ChunkEnd of the body, or of the section ChunkSection.
 	ChunkIndex, ChunkCount int
 	ChunkStart, ChunkEnd   uint32
+	ChunkSection           string
 	Fields                 []FieldMatch
 }
 
@@ -75,13 +76,13 @@ func (f *FieldExplanation) addTerm(part TermExplanation) {
 }
 
 // addPrefix adds the best completion of prefix in the only document of s. Its chunk may be another than e.Chunk.
-func (e *Explanation) addPrefix(prefix queryplan.Prefix, s *segment.Segment, weight *termWeight) {
+func (e *Explanation) addPrefix(prefix queryplan.Prefix, namespace analysis.Namespace, s *segment.Segment, weight *termWeight) {
 	title := TermExplanation{Term: prefix.Text + "*", IDF: weight.chunk.factor}
 	chunk := title
 	var completion segment.Postings
 	var layout segment.Layout
 	layout.Reset(s, 0)
-	_ = new(positionReader).visitCompletions(s, prefix, 0, &completion, func() error { // The function never fails.
+	_ = new(positionReader).visitCompletions(s, qualifyPrefix(namespace, prefix), 0, &completion, func() error { // The function never fails.
 		titleFrequency, positions := layout.CutTitle(completion.AppendRange(nil, 0, s.GetPositionCount()))
 		titleWeight := weight.title.computeWeight(titleFrequency, layout.TitleLength)
 		if best, chunkWeight := weight.findBestChunk(&layout, positions); titleWeight+chunkWeight > title.Score+chunk.Score {
@@ -104,13 +105,15 @@ type TermExplanation struct {
 
 // Explain scores one document under statistics. Matches and Score come from the same code as a
 // search, on an index of that document alone, which for a long text may have only the terms that q may read. The parts are counted from its tokens. recency is as for Lookup.GetTime,
-// and overlay as for Lookup.SetOverlay, with the ordinal 0.
+// and overlay as for Lookup.SetOverlay, with the ordinal 0. All sections of text are readable.
 func Explain(ctx context.Context, q *queryplan.Plan, text segment.Document, recency float64, overlay []OverlayMatch, statistics Statistics) (*Explanation, error) {
 	if q.Err != nil {
 		return nil, q.Err
 	}
-	text.TextTimestamp = 1
-	result, source, err := explainFields(ctx, q, text, &statistics, true)
+	if text.TextTimestamp = 1; canSpanSections(q) {
+		text.Sections = nil
+	}
+	result, source, err := explainFields(ctx, q, text, &statistics, len(text.Sections) == 0)
 	if errors.Is(err, errTooManyMatches) {
 		result, source, err = explainFields(ctx, q, text, &statistics, false)
 	}
@@ -124,6 +127,11 @@ func Explain(ctx context.Context, q *queryplan.Plan, text segment.Document, rece
 	if err := lookup.SetOverlay(overlay, &statistics); err != nil {
 		return nil, err
 	}
+	namespace := analysis.PlainNamespace
+	if len(text.Sections) > 0 {
+		namespace = analysis.CompleteNamespace
+		lookup.SetSections(Sections{GetReadable: func(Ordinal) document.SectionSet { return document.AllSections }})
+	}
 	hits, err := lookup.Search(ctx, Options{Statistics: statistics, Limit: 1})
 	if err != nil {
 		return nil, err
@@ -134,7 +142,7 @@ func Explain(ctx context.Context, q *queryplan.Plan, text segment.Document, rece
 	for i, prefix := range q.Prefixes[:q.ScoredPrefixCount] {
 		weight := newPrefixWeight(scorer, &statistics)
 		weight.title.factor, weight.chunk.factor = q.PrefixWeights[i]*weight.title.factor, q.PrefixWeights[i]
-		result.addPrefix(prefix, source, &weight)
+		result.addPrefix(prefix, namespace, source, &weight)
 	}
 	fieldScore := result.addFields(q, overlay, &statistics)
 	if result.Factor = 1; result.Score > 0 && scorer.Boosts != (analysis.Boosts{}) {
@@ -164,24 +172,20 @@ func explainFields(ctx context.Context, q *queryplan.Plan, text segment.Document
 	counter.field = analysis.Field{}
 
 	chunks := fieldStatistics{q, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies}
-	if err := counter.analyzeField(ctx, text.Body, text.ContentType); err != nil {
-		return nil, nil, err
-	}
-	field := &counter.field
-	var bestChunk analysis.Chunk
 	bestScore := -1.0
-	for i, chunk := range field.Chunks {
-		score := 0.0
-		counter.countTerms(chunk)
-		for _, term := range counter.presentTerms {
-			score += chunks.computeScore(term, counter.frequencies[term], chunk.EndToken-chunk.StartToken)
+	result.Chunk = chunks.explainField(&counter, analysis.Chunk{})
+	for _, part := range append([]document.Section{{Text: text.Body}}, text.Sections...) {
+		if err := counter.analyzeField(ctx, part.Text, text.ContentType); err != nil {
+			return nil, nil, err
 		}
-		if score > bestScore {
-			bestScore, bestChunk = score, chunk
-			result.ChunkIndex, result.ChunkStart, result.ChunkEnd = i, field.Starts[chunk.StartToken], field.Ends[chunk.EndToken-1]
+		field := &counter.field
+		if index, score := chunks.findBestChunk(&counter); score > bestScore {
+			chunk := field.Chunks[index]
+			bestScore, result.Chunk, result.ChunkIndex, result.ChunkSection = score, chunks.explainField(&counter, chunk), result.ChunkCount+index, part.Name
+			result.ChunkStart, result.ChunkEnd = field.Starts[chunk.StartToken], field.Ends[chunk.EndToken-1]
 		}
+		result.ChunkCount += len(field.Chunks)
 	}
-	result.Chunk, result.ChunkCount = chunks.explainField(&counter, bestChunk), len(field.Chunks)
 	if sharesAnalysis {
 		return result, segment.BuildAnalyzed(q.Scheme, counter.analyzer, text, title, counter.field), nil
 	}
@@ -293,6 +297,22 @@ func (f *fieldStatistics) computeScore(term int, frequency uint32, length int) f
 	}
 	weight := f.weighTerm(term, f.boost)
 	return weight.computeWeight(frequency, uint32(length))
+}
+
+// findBestChunk returns the first chunk of counter.field with the highest score, which is -1 without any.
+func (f *fieldStatistics) findBestChunk(counter *termCounter) (bestIndex int, bestScore float64) {
+	bestScore = -1
+	for i, chunk := range counter.field.Chunks {
+		score := 0.0
+		counter.countTerms(chunk)
+		for _, term := range counter.presentTerms {
+			score += f.computeScore(term, counter.frequencies[term], chunk.EndToken-chunk.StartToken)
+		}
+		if score > bestScore {
+			bestIndex, bestScore = i, score
+		}
+	}
+	return bestIndex, bestScore
 }
 
 func (f *fieldStatistics) explainField(counter *termCounter, chunk analysis.Chunk) FieldExplanation {

@@ -19,8 +19,8 @@ import (
 
 // Sections tells a search which sections its user may read.
 type Sections struct {
-	// GetAccess returns the readable ones among the sections that are present in a document's text.
-	GetAccess func(Ordinal) (readable, present document.SectionSet)
+	// GetReadable returns those of a document, or document.AllSections if it has sections and all are readable.
+	GetReadable func(Ordinal) document.SectionSet
 	// MayBePartial is false if no document has both readable and unreadable sections.
 	MayBePartial bool
 }
@@ -37,14 +37,16 @@ type sectionSearch struct {
 
 // SetSections lets Search, FindMatches and CountCandidates match the readable sections. Without it they match none.
 func (l *Lookup) SetSections(sections Sections) {
-	if !canSpanSections(l.query.Clauses) && !canSpanSections(l.query.Words) {
+	if !canSpanSections(l.query) {
 		l.sections = &sectionSearch{Sections: sections, plainQuery: l.query, completeQuery: buildCompletePlan(l.query, sections.MayBePartial)}
 	}
 }
 
-// canSpanSections reports whether a phrase has more removed words in a row than separate two sections. Matching it would measure the unreadable one between two others.
-func canSpanSections(clauses []queryplan.Clause) bool {
-	hasLongGap := func(s queryplan.Sequence) bool {
+// canSpanSections reports whether a phrase of q has more removed words in a row than separate two sections. Matching it would measure the unreadable one between two others.
+func canSpanSections(q *queryplan.Plan) bool { return hasLongGap(q.Clauses) || hasLongGap(q.Words) }
+
+func hasLongGap(clauses []queryplan.Clause) bool {
+	isLong := func(s queryplan.Sequence) bool {
 		var previous uint32
 		for _, token := range s.Tokens {
 			if token.Offset-previous > segment.MinSectionGap {
@@ -55,7 +57,7 @@ func canSpanSections(clauses []queryplan.Clause) bool {
 		return s.LastOffset-previous > segment.MinSectionGap
 	}
 	return slices.ContainsFunc(clauses, func(c queryplan.Clause) bool {
-		return slices.ContainsFunc(c.Alternatives, hasLongGap) || slices.ContainsFunc(c.Conjunctions, canSpanSections)
+		return slices.ContainsFunc(c.Alternatives, isLong) || slices.ContainsFunc(c.Conjunctions, hasLongGap)
 	})
 }
 
@@ -99,8 +101,7 @@ func (l *Lookup) getPlainPrefix(index int) queryplan.Prefix {
 
 // hasReadableSection reports whether a document belongs to the pass in analysis.CompleteNamespace.
 func (s *sectionSearch) hasReadableSection(ordinal Ordinal) bool {
-	readable, _ := s.GetAccess(ordinal)
-	return readable != 0
+	return s.GetReadable(ordinal) != 0
 }
 
 // enterNamespace selects the plan of namespace, and returns options that accept only the documents of its pass. The caller must return to analysis.PlainNamespace.
@@ -181,8 +182,8 @@ func (l *Lookup) removeHidden(source *snapshot, number uint32, positions []uint3
 }
 
 func (s *sectionSearch) retainReadable(source *snapshot, number uint32, positions []uint32) []uint32 {
-	readable, present := s.GetAccess(source.ordinals[number])
-	if readable == present {
+	readable := s.GetReadable(source.ordinals[number])
+	if readable == document.AllSections {
 		return positions
 	}
 	s.layout.Reset(source.segment, number)
@@ -194,7 +195,7 @@ func (s *matcher) removePartial(documents documentSet) []uint32 {
 	sections := s.lookup.sections
 	sections.documents = sections.documents[:0]
 	for number := range documents.ListBits {
-		if readable, present := sections.GetAccess(s.source.ordinals[number]); readable != 0 && readable != present {
+		if readable := sections.GetReadable(s.source.ordinals[number]); readable != 0 && readable != document.AllSections {
 			sections.documents = append(sections.documents, number)
 		}
 	}

@@ -43,13 +43,16 @@ func (x *sectionedIndex) buildSegments(scheme *analysis.Scheme, segmentSize int)
 	}
 }
 
-func (x *sectionedIndex) getAccess(ordinal Ordinal) (readable, present document.SectionSet) {
-	return x.readable[ordinal], document.NewSectionRange(len(x.documents[ordinal].Sections))
+func (x *sectionedIndex) getReadable(ordinal Ordinal) document.SectionSet {
+	if sectionCount := len(x.documents[ordinal].Sections); sectionCount > 0 && x.readable[ordinal] == document.NewSectionRange(sectionCount) {
+		return document.AllSections
+	}
+	return x.readable[ordinal]
 }
 
 func (x *sectionedIndex) newLookup(query *parser.Query, mayBePartial bool) *Lookup {
 	lookup := x.index.GetView().NewLookup(query.Plan)
-	lookup.SetSections(Sections{GetAccess: x.getAccess, MayBePartial: mayBePartial})
+	lookup.SetSections(Sections{GetReadable: x.getReadable, MayBePartial: mayBePartial})
 	return lookup
 }
 
@@ -59,6 +62,8 @@ func (x *sectionedIndex) findHits(t *testing.T, lookup *Lookup, options Options)
 	require.NoError(t, err)
 	for i, hit := range hits {
 		require.True(t, hit.SectionNumber == 0 || x.readable[hit.Ordinal].Contains(hit.SectionNumber-1), "%+v", hit)
+		require.Equal(t, x.getReadable(hit.Ordinal), hit.ReadableSections)
+		hits[i].ReadableSections = 0
 		hits[i].SectionNumber = bits.OnesCount32(uint32(x.readable[hit.Ordinal] & document.NewSectionRange(hit.SectionNumber)))
 	}
 	return append([]Hit{}, hits...)

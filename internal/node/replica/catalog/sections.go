@@ -1,19 +1,12 @@
 package catalog
 
 import (
+	"hash/maphash"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
-
-// SectionAccess tells which sections of one document a subject may read, provided that it may read the document.
-type SectionAccess struct {
-	// Present has the sections of the text, Listed those of them that the ACL lists, and Readable those whose lists the subject passes.
-	Present, Listed, Readable document.SectionSet
-	// IsDeniedAny means that the subject fails the lists of a section, even of one that the text lacks.
-	IsDeniedAny bool
-}
 
 // sectionRules is the part of a payload that describes sections: the number of those in the text, and then a sectionRule for each
 // one in the ACL. It is empty if neither has any.
@@ -59,25 +52,31 @@ func (p *principalNames) appendSectionRules(output payload, stored store.Documen
 	return appendSized(append(output, sectionRulesMarker), rules)
 }
 
-// GetSectionAccess returns the zero value if ordinal is unused, or neither its text nor its ACL has sections.
-func (v *View) GetSectionAccess(ordinal Ordinal, subject *Subject) SectionAccess {
+// GetReadableSections returns the sections of a document's text that subject may read, provided that it may read the document.
+// The result is document.AllSections if the text has sections, and subject may read all of them.
+func (v *View) GetReadableSections(ordinal Ordinal, subject *Subject) (readable document.SectionSet) {
 	_, encoded := v.documents.getSlot(uint32(ordinal))
 	rules := payload(encoded).getSectionRules()
-	access := SectionAccess{Present: document.NewSectionRange(rules.getTextSectionCount())}
 	for rule := range rules.listRules {
-		section := document.SectionSet(uint64(1) << (rule.index + 1) >> 1)
-		if access.Listed |= section; subject.holdsAny(rule.allow) && !subject.denied.holdsAny(rule.deny) {
-			access.Readable |= section
-		} else {
-			access.IsDeniedAny = true
+		if rule.index >= 0 && subject.holdsAny(rule.allow) && !subject.denied.holdsAny(rule.deny) {
+			readable |= 1 << rule.index
 		}
 	}
-	return access
+	if readable != 0 && readable == document.NewSectionRange(rules.getTextSectionCount()) {
+		return document.AllSections
+	}
+	return readable
 }
 
-// GetSectionAccess is View.GetSectionAccess for the matcher's subject.
-func (m *Matcher) GetSectionAccess(ordinal Ordinal) SectionAccess {
-	return m.view.GetSectionAccess(ordinal, m.subject)
+// GetReadableSections is View.GetReadableSections for the matcher's subject.
+func (m *Matcher) GetReadableSections(ordinal Ordinal) document.SectionSet {
+	return m.view.GetReadableSections(ordinal, m.subject)
+}
+
+// HashSectionRules returns a hash of all that GetReadableSections depends on in a document, which is never 0.
+func (v *View) HashSectionRules(ordinal Ordinal) uint64 {
+	_, encoded := v.documents.getSlot(uint32(ordinal))
+	return max(maphash.Bytes(hashSeed, payload(encoded).getSectionRules()), 1)
 }
 
 // sectionCounts has, at index i, the number of live documents whose text has over i sections. Its last element is not 0.

@@ -40,21 +40,19 @@ func drawSectionWrite(random *rand.Rand, version int64) *pb.Operation {
 	}[random.IntN(5)]
 }
 
-func computeSectionAccess(sections []document.EncodedSection, acl *pb.ACL, user string) (access catalog.SectionAccess) {
+func computeReadableSections(sections []document.EncodedSection, acl *pb.ACL, user string) (readable document.SectionSet) {
 	passesLists := func(lists *pb.SectionACL) bool {
 		return (slices.Contains(lists.GetAllow(), "everyone") || slices.Contains(lists.GetAllow(), user)) && !slices.Contains(lists.GetDeny(), user)
 	}
 	for index, section := range sections {
-		lists := document.FindSectionACL(acl, section.Name)
-		if access.Present |= 1 << index; lists != nil {
-			access.Listed |= 1 << index
-		}
-		if passesLists(lists) {
-			access.Readable |= 1 << index
+		if passesLists(document.FindSectionACL(acl, section.Name)) {
+			readable |= 1 << index
 		}
 	}
-	access.IsDeniedAny = slices.ContainsFunc(acl.GetSections(), func(lists *pb.SectionACL) bool { return !passesLists(lists) })
-	return access
+	if len(sections) > 0 && readable == 1<<len(sections)-1 {
+		return document.AllSections
+	}
+	return readable
 }
 
 func requireStoredSections(t *testing.T, reader store.Reader, view *catalog.View, keys keyspace.Range) {
@@ -71,7 +69,9 @@ func requireStoredSections(t *testing.T, reader store.Reader, view *catalog.View
 			sections, err := document.ListSections(text)
 			sectionedCount, present = sectionedCount+int64(min(len(sections), 1)), present|document.NewSectionRange(len(sections))
 			for user := range userCount {
-				require.Equal(t, computeSectionAccess(sections, stored.Acl, fmt.Sprint("user:u", user)), view.GetSectionAccess(ordinal, view.ResolveUser(fmt.Sprint("u", user))))
+				expected, matcher := computeReadableSections(sections, stored.Acl, fmt.Sprint("user:u", user)), view.NewMatcher(view.ResolveUser(fmt.Sprint("u", user)), nil)
+				require.Equal(t, expected, matcher.GetReadableSections(ordinal))
+				require.True(t, expected == 0 || matcher.MayReadSections() && matcher.GetSectionTimestamp() >= stored.GetLastTimestamp())
 			}
 			return err
 		})

@@ -55,7 +55,7 @@ func (o *Org) copyDocuments(firstHash uint64, owner *Catalog) *Org {
 	copied.firstHash, copied.isErased = firstHash, o.isErased
 	copied.revision, copied.textRevision, copied.aclRevision = view.Revision, view.TextRevision, view.ACLRevision
 	// With equal principal IDs and dictionary entries, payloads are shared or copied as they are.
-	copied.principals = o.principals.clone()
+	copied.principals, copied.sectionReaders = o.principals.clone(), o.sectionReaders.clone()
 	if firstHash == 0 {
 		copied.documents, copied.freeOrdinals, copied.size = o.documents.clone(), slices.Clone(o.freeOrdinals), o.size
 		copied.ordinals = hashIndex{slices.Clone(o.ordinals.buckets), slices.Clone(o.ordinals.next)}

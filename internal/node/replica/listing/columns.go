@@ -22,6 +22,7 @@ type columnKind int
 
 const (
 	aclClassColumn columnKind = iota
+	sectionRulesColumn
 	writeTimestampColumn
 	fingerprintColumn
 	elementColumn

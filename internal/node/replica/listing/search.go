@@ -61,18 +61,25 @@ func (s *Search) FindHits(ctx context.Context, options search.Options, answer *p
 	matcher := s.Documents.NewMatcher(s.Subject, s.Filter)
 	matcher.IgnoreRejectionsThrough(s.MinRejectionTimestamp)
 	s.setOptions(&options, matcher, answer)
-	defer func() { s.LastDependency = s.findLastDependency(matcher, hits) }()
+	defer func() {
+		sectionTimestamp := matcher.GetSectionTimestamp()
+		s.LastDependency, answer.RejectionTimestamp = max(s.findLastDependency(matcher, hits), sectionTimestamp), max(answer.RejectionTimestamp, uint64(sectionTimestamp))
+	}()
 	isRanked := s.isRanked()
 	if answer.RejectionTimestamp = uint64(s.Documents.ACLRevision); isRanked && !s.Request.CountTotal {
 		defer func() { answer.RejectionTimestamp = uint64(matcher.GetRejectionTimestamp()) }()
 	}
 	if isRanked && !s.Request.CountTotal && s.Filter == nil && s.Request.GroupBy == "" {
+		SetSections(s.Lookup, s.Documents, matcher)
 		return s.Lookup.Search(ctx, options)
 	}
 	l := matchListPool.Get().(*matchList)
 	l.Search, l.matcher = s, matcher
 	l.resetReader(s.Columns, s.Documents, s.Lookup.AddWork)
 	defer l.release()
+	if matcher.MayReadSections() {
+		setSectionReader(s.Lookup, s.Documents, l.newSectionReader())
+	}
 	if s.Request.GroupBy != "" {
 		options.GetGroup = l.newGroupReader()
 	}

@@ -35,7 +35,7 @@ func (w *worker) collectStatistics(v *view, request *pb.StatisticsRequest, limit
 		}
 		// Only the next round reports awaiting documents and invalid conditions, and that must not depend on unreadable words.
 		answer.Statistics, answer.HasNoMatch = w.statistics, !search.CanMatch(w.query.Plan, statistics) && v.Catalog.GetAwaitingCount() == 0 &&
-			!v.mayHaveDocumentID(w.request.Org, w.query) && !parser.MayHaveCondition(w.request)
+			!v.Catalog.HasHadSections() && !v.mayHaveDocumentID(w.request.Org, w.query) && !parser.MayHaveCondition(w.request)
 	}
 	if answer.Range = v.Keys.Encode(); v.generation == nil {
 		return answer, nil
@@ -196,6 +196,7 @@ func (v *view) convertHits(hits []search.Hit) ([]*pb.Hit, error) {
 		}
 		texts[i] = pb.TextReference{
 			DocumentHash: entry.DocumentHash, Timestamp: uint64(entry.TextTimestamp), MatchStart: hit.ChunkStart, MatchEnd: hit.ChunkEnd,
+			SectionNumber: uint32(hit.SectionNumber), ReadableSections: uint32(hit.ReadableSections),
 		}
 		values[i] = pb.Hit{Id: hit.ID, Version: entry.Version, Score: hit.Score, SortKey: hit.SortKey, Group: hit.Group, Reference: &texts[i]}
 		converted[i], values[i].WriteTimestamp = &values[i], uint64(entry.WriteTimestamp)

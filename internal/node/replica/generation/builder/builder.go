@@ -49,5 +49,9 @@ func (b *Builder) decodeText(text Text) (segment.Document, error) {
 		return segment.Document{}, err
 	}
 	b.body = body
-	return segment.Document{ID: text.ID, KeyHash: text.KeyHash, TextTimestamp: text.Timestamp, Title: title, Body: body, ContentType: document.GetContentType(text.Encoded)}, nil
+	decoded := segment.Document{ID: text.ID, KeyHash: text.KeyHash, TextTimestamp: text.Timestamp, Title: title, Body: body, ContentType: document.GetContentType(text.Encoded)}
+	if document.HasSections(text.Encoded) {
+		decoded.Sections, err = document.DecodeSections(text.Encoded, document.AllSections)
+	}
+	return decoded, err
 }
