@@ -3,15 +3,13 @@ package replica
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/bits-and-blooms/bitset"
-	"github.com/zeebo/xxh3"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -26,18 +24,18 @@ import (
 const maxListedMismatches = 5
 
 // audit runs the gate's documents and permissions checks on one replica, in two steps. Digests show
-// that the catalog at the verification record equals the store at that record. The document tables
-// of each generation's segments are then compared with that catalog, entry by entry.
+// that the catalog at the verification record equals the store at that record, and that the document tables
+// of each generation's segments equal that catalog. Where a digest differs, the entries decide.
 type audit struct {
 	*checkpoint
 	generations []*composite.Generation
 	// registers is nil in a gate.
 	registers *registerDigest
-	// summary, unless it is nil, saves reading the rows that have not been written since. compareAll replaces it.
+	// summary, unless it is nil, saves reading whatever has not changed since. compareAll replaces it.
 	summary *storeSummary
 	// failedOrgs is nil except in a self-audit. The indexes of its organizations are not compared, and it gets those that differ.
 	failedOrgs map[string]bool
-	// indexer runs the steps in parallel. If it is nil, they run in turn on the caller's goroutine.
+	// indexer limits the audits that run at once. It is nil in a periodic one.
 	indexer *generation.Indexer
 
 	documents, permissions mismatchList
@@ -69,91 +67,65 @@ func (l *mismatchList) String() string {
 	return strings.Join(l.listed, "; ")
 }
 
-// compareAll reads the catalog, the store and each generation in steps that are independent of each other.
-func (a *audit) compareAll(ctx context.Context) error {
-	var stored map[string]*catalog.Digests
-	var isFullScan bool
-	var err error
-	enforced, differingOrgs := map[string]catalog.Digests{}, make([]map[string]bool, len(a.generations))
-	steps := []func(){
-		func() { stored, isFullScan, err = a.digestStore(ctx) },
-		func() {
-			for name, view := range a.views {
-				if ctx.Err() == nil {
-					enforced[name] = view.ComputeDigests()
-				}
-			}
-		},
+// compareAll takes a turn of a.indexer, if there is one.
+func (a *audit) compareAll(ctx context.Context) (err error) {
+	if a.indexer == nil {
+		return a.compareDigests(ctx)
 	}
-	for i := range a.generations {
-		steps = append(steps, func() { differingOrgs[i] = a.findDifferingOrgs(ctx, i) })
-	}
-	a.runSteps(steps...)
-	a.runSteps(func() {
-		for name, expected := range stored {
-			if !isFullScan && enforced[name] != *expected {
-				// Only rows that were read at the record may fail an audit.
-				a.summary = nil
-				stored, _, err = a.digestStore(ctx)
-				break
-			}
-		}
-		for name, expected := range stored {
-			switch err = cmp.Or(err, ctx.Err()); {
-			case err != nil:
-			case enforced[name] != *expected:
-				a.isCatalogDamaged = true
-				err = a.describeCatalogDamage(name, cmp.Or(a.views[name], catalog.GetEmptyView()), enforced[name], *expected)
-			default:
-				for i, g := range a.generations {
-					if differingOrgs[i][name] {
-						a.repairIndex(ctx, g.GetIndex(name), name)
-					}
-				}
-			}
-		}
-	})
-	return cmp.Or(err, ctx.Err(), a.segmentDamage)
+	a.indexer.RunAuditStep(a.state.catalog.GetSize().DocumentCount, func() { err = a.compareDigests(ctx) })
+	return err
 }
 
-// runSteps returns when all of steps have.
-func (a *audit) runSteps(steps ...func()) {
-	var size catalog.Size
-	for _, view := range a.views {
-		size.Add(view.Size)
+func (a *audit) compareDigests(ctx context.Context) error {
+	summary, isFullScan, err := (summarizer{a.snapshot, a.state, &a.yielder, a.registers}).summarizeStore(ctx, a.summary)
+	if err != nil {
+		return err
 	}
-	var running sync.WaitGroup
-	defer running.Wait()
-	for _, step := range steps {
-		if a.indexer == nil {
-			step()
-		} else {
-			running.Go(func() { a.indexer.RunAuditStep(size.DocumentCount, step) })
+	a.summary, a.permissionsDigest, a.documentCount = summary, summary.permissionsDigest, summary.liveCount
+	stored := maps.Clone(summary.orgs)
+	for name := range a.views {
+		stored[name] = summary.orgs[name]
+	}
+	// Nothing is reported or repaired before all of the catalog is known to be intact, or to have been read in full.
+	enforced, differingIndexes := map[string]catalog.Digests{}, map[string][]*generation.Index{}
+	for name, expected := range stored {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		enforced[name], differingIndexes[name] = summary.memory.compareOrg(a.state, name, a.getView(name), a.listIndexes(name), &a.yielder)
+		if enforced[name] != expected && !isFullScan {
+			// Only rows that were read at the record may fail an audit.
+			a.summary = nil
+			return a.compareDigests(ctx)
 		}
 	}
-}
-
-// findDifferingOrgs changes nothing, since the catalog with which it compares a generation may be damaged.
-// It omits the indexes that an earlier generation shares.
-func (a *audit) findDifferingOrgs(ctx context.Context, generationIndex int) map[string]bool {
-	differing, probe := map[string]bool{}, &audit{checkpoint: a.checkpoint}
-	probe.yielder.SleepFactor = a.yielder.SleepFactor
-	for name, view := range a.views {
-		org, index := a.state.catalog.GetOrg(name), a.generations[generationIndex].GetIndex(name)
-		isShared := func(compared *composite.Generation) bool { return compared.GetIndex(name) == index }
-		if org == nil || a.failedOrgs[name] || ctx.Err() != nil || slices.ContainsFunc(a.generations[:generationIndex], isShared) {
+	for name, expected := range stored {
+		if enforced[name] != expected {
+			a.isCatalogDamaged = true
+			if err := a.describeCatalogDamage(name, a.getView(name), enforced[name], expected); err != nil {
+				return err
+			}
 			continue
 		}
-		pinned := index.PinIndex(org)
-		isDifferent := len(probe.compareGeneration(ctx, "", pinned.Index, org, view)) > 0
-		for compared := range pinned.Index.GetSegments() {
-			isDifferent = isDifferent || compared.GetCorruption() != nil
-		}
-		if pinned.Release(); isDifferent {
-			differing[name] = true
+		for _, index := range differingIndexes[name] {
+			a.repairIndex(ctx, index, name)
 		}
 	}
-	return differing
+	return cmp.Or(ctx.Err(), a.segmentDamage)
+}
+
+func (a *audit) getView(org string) *catalog.View {
+	return cmp.Or(a.views[org], catalog.GetEmptyView())
+}
+
+// listIndexes returns the indexes of org that must be compared, once each.
+func (a *audit) listIndexes(org string) (indexes []*generation.Index) {
+	for _, g := range a.generations {
+		if index := g.GetIndex(org); a.views[org] != nil && !a.failedOrgs[org] && !slices.Contains(indexes, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // repairIndex lists the differences between an organization's intact catalog and index, and has those documents indexed again.
@@ -185,41 +157,6 @@ func reportDamagedSegments(g *generation.Index, org *catalog.Org, indexed *searc
 		}
 	}
 	return err
-}
-
-// digestStore advances a.summary to the record, and returns the digests of every organization of the store or the catalog.
-func (a *audit) digestStore(ctx context.Context) (stored map[string]*catalog.Digests, isFullScan bool, err error) {
-	if a.summary, isFullScan, err = (summarizer{a.snapshot, a.state, &a.yielder, a.registers}).summarizeStore(ctx, a.summary); err != nil {
-		return nil, false, err
-	}
-	stored, a.permissionsDigest, a.documentCount = map[string]*catalog.Digests{}, 0, 0
-	getDigests := func(name string) *catalog.Digests {
-		if stored[name] == nil {
-			stored[name] = &catalog.Digests{}
-		}
-		return stored[name]
-	}
-	for name := range a.views {
-		getDigests(name)
-	}
-	for _, bucket := range a.summary.buckets {
-		digests := getDigests(bucket.org)
-		digests.Documents, digests.ACLs = digests.Documents+bucket.documents, digests.ACLs+bucket.liveACLs
-		a.permissionsDigest, a.documentCount = a.permissionsDigest+bucket.allACLs, a.documentCount+uint64(bucket.liveCount)
-	}
-	err = a.snapshot.ScanMemberships(a.state.keys, func(membership store.Membership) {
-		if ctx.Err() != nil {
-			return
-		}
-		a.yielder.Yield()
-		edge := getDigests(membership.Org).AddMembership(membership)
-		a.permissionsDigest += edge
-		a.registers.addMembership(membership, edge)
-	})
-	if err := cmp.Or(err, ctx.Err()); err != nil {
-		return nil, false, err
-	}
-	return stored, isFullScan, nil
 }
 
 // describeCatalogDamage names what differs in an organization whose digests do.
@@ -259,7 +196,7 @@ func (a *audit) compareGeneration(ctx context.Context, name string, index *searc
 	seen, sum, hasMismatch := bitset.New(uint(view.GetOrdinalCount())), uint64(0), false
 	for indexed := range a.listUnchangedDocuments(ctx, index) {
 		hasMismatch = hasMismatch || seen.Test(uint(indexed.Ordinal)) || !indexed.Segment.HasMatchingKeyHashes()
-		sum += hashIdentity(catalog.Ordinal(indexed.Ordinal), indexed.KeyHash, keyspace.Timestamp(indexed.TextTimestamp))
+		sum += hashIndexedIdentity(indexed.Ordinal, indexed.KeyHash, indexed.TextTimestamp)
 		seen.Set(uint(indexed.Ordinal))
 	}
 	if ctx.Err() != nil {
@@ -270,7 +207,7 @@ func (a *audit) compareGeneration(ctx context.Context, name string, index *searc
 	for ordinal := range view.GetOrdinalCount() {
 		if a.yielder.Yield(); seen.Test(uint(ordinal)) {
 			keyHash, timestamp := view.GetIdentity(ordinal)
-			sum -= hashIdentity(ordinal, keyHash, timestamp)
+			sum -= catalog.HashIdentity(ordinal, keyHash, timestamp)
 			continue
 		}
 		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && current.GetDocument(ordinal).TextTimestamp == entry.TextTimestamp {
@@ -295,13 +232,6 @@ func (a *audit) listUnchangedDocuments(ctx context.Context, index *search.View) 
 			}
 		}
 	}
-}
-
-func hashIdentity(ordinal catalog.Ordinal, keyHash uint64, timestamp keyspace.Timestamp) uint64 {
-	var encoded [16]byte
-	binary.LittleEndian.PutUint64(encoded[:], keyHash)
-	binary.LittleEndian.PutUint64(encoded[8:], uint64(timestamp))
-	return xxh3.HashSeed(encoded[:], uint64(ordinal))
 }
 
 // findWrongDocuments returns the ordinals whose indexed text is not that of view, or is there twice.

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"context"
-	"slices"
+	"errors"
+	"maps"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/tidwall/btree"
+
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/pressure"
@@ -14,33 +16,116 @@ import (
 )
 
 const (
-	// rowsPerBucket makes the scan of a bucket cost about as much as the seek to it.
-	rowsPerBucket = 16
-	// maxSummaryAge bounds how long a gate overlooks a row that has changed without a write.
+	// rowsPerBucket balances the memory of a summary, about 4 bytes a row, and the scan of a bucket after a write.
+	rowsPerBucket = 32
+	// maxSummaryAge bounds how long a gate overlooks a row, a catalog entry or a segment's table that has changed without a write.
 	maxSummaryAge = DefaultAuditInterval
-	// summaryUpdateInterval bounds the writes that a gate has to read.
-	summaryUpdateInterval = 10 * time.Second
-	summaryPollInterval   = 500 * time.Millisecond
 )
 
-// storeSummary holds the digests of a partition's document rows at one log position, so that a gate reads only the rows
-// that were written since. It is immutable. journal/incremental-gate.md has the design.
+// storeSummary holds the digests of a partition's rows at one log position, so that a gate reads only the rows
+// that were written since. It is immutable, apart from memory. journal/incremental-gate.md has the design.
 type storeSummary struct {
 	keys          keyspace.Range
 	clock         keyspace.Timestamp
 	catalogNumber uint64
-	// scanTime is when all rows were last read, and updateTime when the written ones were.
-	scanTime, updateTime time.Time
-	buckets              []rowBucket
+	// scanTime is when all rows were last read. memory is no older.
+	scanTime time.Time
+	memory   *memorySummary
+	buckets  *btree.BTreeG[rowBucket]
+
+	// The other fields are sums over buckets.
+	orgs              map[string]catalog.Digests
+	permissionsDigest catalog.Digest
+	liveCount         uint64
 }
 
-// rowBucket summarizes consecutive rows of one organization. It ends before the next bucket's firstKey.
+// rowBucket summarizes consecutive documents or memberships of one organization. It ends before the next bucket's firstKey.
 type rowBucket struct {
-	firstKey keyspace.Key
+	firstKey store.RowKey
 	org      string
-	// documents and liveACLs cover the live documents, and allACLs the others too.
-	documents, liveACLs, allACLs catalog.Digest
-	rowCount, liveCount          uint32
+	digests  catalog.Digests
+	// permissions also covers the ACLs of the documents that are not live.
+	permissions         catalog.Digest
+	rowCount, liveCount uint32
+}
+
+func newStoreSummary(current *state) *storeSummary {
+	return &storeSummary{
+		keys: current.keys, clock: current.clock, catalogNumber: current.catalogNumber, scanTime: time.Now(), memory: &memorySummary{},
+		buckets: btree.NewBTreeG(func(left, right rowBucket) bool { return left.firstKey < right.firstKey }), orgs: map[string]catalog.Digests{},
+	}
+}
+
+func (s *storeSummary) canAdvanceTo(current *state) bool {
+	return s != nil && s.keys == current.keys && s.catalogNumber == current.catalogNumber && s.clock <= current.clock &&
+		time.Since(s.scanTime) < maxSummaryAge
+}
+
+// addToSums subtracts bucket if sign is -1.
+func (s *storeSummary) addToSums(bucket rowBucket, sign int64) {
+	sums, factor := s.orgs[bucket.org], catalog.Digest(sign)
+	sums.Documents += factor * bucket.digests.Documents
+	sums.ACLs += factor * bucket.digests.ACLs
+	sums.Memberships += factor * bucket.digests.Memberships
+	s.orgs[bucket.org], s.permissionsDigest = sums, s.permissionsDigest+factor*bucket.permissions
+	s.liveCount += uint64(sign * int64(bucket.liveCount))
+}
+
+// removeBucket removes the bucket that would hold key, and returns its span.
+func (s *storeSummary) removeBucket(key store.RowKey) (start, end store.RowKey) {
+	start, end = store.MinRowKey, store.MaxRowKey
+	s.buckets.Descend(rowBucket{firstKey: key}, func(bucket rowBucket) bool {
+		start = bucket.firstKey
+		return false
+	})
+	if removed, exists := s.buckets.Delete(rowBucket{firstKey: start}); exists {
+		s.addToSums(removed, -1)
+	}
+	s.buckets.Ascend(rowBucket{firstKey: key}, func(bucket rowBucket) bool {
+		end = bucket.firstKey
+		return false
+	})
+	return start, end
+}
+
+// bucketWriter adds rows to a summary, in key order, where it has no bucket. flushBucket must follow the last one.
+type bucketWriter struct {
+	summary *storeSummary
+	last    rowBucket
+}
+
+// addDocument returns the digest of the row's ACL.
+func (w *bucketWriter) addDocument(document store.Document) catalog.Digest {
+	w.startRow(document.Org, document.GetRowKey)
+	acl := w.last.digests.AddDocument(document)
+	if w.last.permissions += acl; document.IsLive() {
+		w.last.liveCount++
+	}
+	return acl
+}
+
+// addMembership returns the row's digest.
+func (w *bucketWriter) addMembership(membership store.Membership) catalog.Digest {
+	w.startRow(membership.Org, membership.GetRowKey)
+	edge := w.last.digests.AddMembership(membership)
+	w.last.permissions += edge
+	return edge
+}
+
+func (w *bucketWriter) startRow(org string, getKey func() store.RowKey) {
+	if w.last.rowCount%rowsPerBucket == 0 || w.last.org != org {
+		w.flushBucket()
+		w.last = rowBucket{firstKey: getKey(), org: org}
+	}
+	w.last.rowCount++
+}
+
+func (w *bucketWriter) flushBucket() {
+	if w.last.rowCount > 0 {
+		w.summary.buckets.Load(w.last)
+		w.summary.addToSums(w.last, 1)
+	}
+	w.last = rowBucket{}
 }
 
 // summarizer reads one snapshot of the store. state is the replica's at that snapshot.
@@ -54,140 +139,56 @@ type summarizer struct {
 
 // summarizeStore returns the summary of the snapshot. isFullScan is false if it has reused a part of previous, which may be nil.
 func (s summarizer) summarizeStore(ctx context.Context, previous *storeSummary) (next *storeSummary, isFullScan bool, err error) {
-	next = &storeSummary{keys: s.state.keys, clock: s.state.clock, catalogNumber: s.state.catalogNumber, updateTime: time.Now()}
 	if previous.canAdvanceTo(s.state) {
-		changed, isComplete, err := s.snapshot.ListChangedDocuments(previous.clock)
+		changed, isComplete, err := s.snapshot.ListChangedRows(previous.clock)
 		if err != nil {
 			return nil, false, err
 		}
 		if isComplete {
-			next.scanTime = previous.scanTime
-			next.buckets, err = s.replaceBuckets(ctx, previous.buckets, changed)
-			return next, false, err
+			next = new(*previous)
+			next.clock, next.buckets, next.orgs = s.state.clock, previous.buckets.Copy(), maps.Clone(previous.orgs)
+			return next, false, s.replaceBuckets(ctx, next, changed)
 		}
 	}
-	next.scanTime = next.updateTime
-	next.buckets, err = s.appendBuckets(ctx, nil, s.state.keys)
-	return next, true, err
+	next = newStoreSummary(s.state)
+	return next, true, s.replaceBuckets(ctx, next, []store.RowKey{store.MinRowKey})
 }
 
-func (s *storeSummary) canAdvanceTo(current *state) bool {
-	return s != nil && s.keys == current.keys && s.catalogNumber == current.catalogNumber && s.clock <= current.clock &&
-		time.Since(s.scanTime) < maxSummaryAge
-}
-
-// replaceBuckets returns a copy of previous in which the buckets of the ascending changed keys have been read again.
-func (s summarizer) replaceBuckets(ctx context.Context, previous []rowBucket, changed []keyspace.Key) (buckets []rowBucket, err error) {
-	countBucketsUpTo := func(key keyspace.Key) int {
-		count, _ := slices.BinarySearchFunc(previous, key, func(bucket rowBucket, key keyspace.Key) int { return 2*bucket.firstKey.Compare(key) - 1 })
-		return count
-	}
-	buckets = make([]rowBucket, 0, len(previous)+len(changed))
-	for len(changed) > 0 && err == nil {
-		scanned, end := s.state.keys, countBucketsUpTo(changed[0])
-		if end > 0 {
-			scanned.First, buckets = previous[end-1].firstKey, append(buckets, previous[:end-1]...)
-		}
-		// One scan covers adjacent buckets.
-		for ; len(changed) > 0 && countBucketsUpTo(changed[0]) <= end+1; changed = changed[1:] {
-			end = countBucketsUpTo(changed[0])
-		}
-		if previous = previous[end:]; len(previous) > 0 {
-			scanned.Last = previous[0].firstKey.GetPrevious()
-		}
-		buckets, err = s.appendBuckets(ctx, buckets, scanned)
-	}
-	return append(buckets, previous...), err
-}
-
-// appendBuckets appends new buckets for all rows of keys.
-func (s summarizer) appendBuckets(ctx context.Context, buckets []rowBucket, keys keyspace.Range) ([]rowBucket, error) {
-	var added bucketWriter
-	err := s.snapshot.ScanDocumentsInPlace(keys, func(document store.Document) error {
+// replaceBuckets reads the buckets of the ascending changed keys again.
+func (s summarizer) replaceBuckets(ctx context.Context, summary *storeSummary, changed []store.RowKey) error {
+	writer := bucketWriter{summary: summary}
+	scanner, err := s.snapshot.NewRowScanner(s.state.keys, func(document store.Document) error {
 		s.yielder.Yield()
-		s.registers.addDocument(document, added.addRow(document))
+		s.registers.addDocument(document, writer.addDocument(document))
+		return ctx.Err()
+	}, func(membership store.Membership) error {
+		s.yielder.Yield()
+		s.registers.addMembership(membership, writer.addMembership(membership))
 		return ctx.Err()
 	})
-	return append(buckets, added.buckets...), err
-}
-
-// bucketWriter summarizes rows in key order.
-type bucketWriter struct {
-	buckets []rowBucket
-	lastKey keyspace.Key
-}
-
-// addRow returns the digest of the row's ACL.
-func (w *bucketWriter) addRow(document store.Document) (acl catalog.Digest) {
-	// IDs with equal hashes stay in one bucket, because a scan cannot separate them.
-	if count := len(w.buckets); count == 0 || w.buckets[count-1].org != document.Org || w.buckets[count-1].rowCount >= rowsPerBucket && document.Key != w.lastKey {
-		w.buckets = append(w.buckets, rowBucket{firstKey: document.Key, org: document.Org})
+	if err != nil {
+		return err
 	}
-	var digests catalog.Digests
-	last := &w.buckets[len(w.buckets)-1]
-	w.lastKey, acl = document.Key, digests.AddDocument(document)
-	last.documents, last.liveACLs, last.allACLs = last.documents+digests.Documents, last.liveACLs+digests.ACLs, last.allACLs+acl
-	if last.rowCount++; document.IsLive() {
-		last.liveCount++
+	var start, end store.RowKey
+	for _, key := range changed {
+		if key >= end && err == nil {
+			start, end = summary.removeBucket(key)
+			err = scanner.ScanRows(start, end)
+			writer.flushBucket()
+		}
 	}
-	return acl
+	return errors.Join(err, scanner.Close())
 }
 
 // loadCatalog summarizes the rows that it reads for the catalog of loaded, so that the next gate need not read them again.
 func (r *replica) loadCatalog(loaded *state, stored *pb.StoredPartition) (*catalog.Catalog, error) {
-	var rows bucketWriter
-	start := time.Now()
-	documents, err := catalog.LoadAndVisit(r.registry.store.Reader, stored, func(document store.Document) { rows.addRow(document) })
-	if err == nil && len(rows.buckets) > 0 {
-		r.summary.Store(&storeSummary{loaded.keys, loaded.clock, loaded.catalogNumber, start, start, rows.buckets})
+	rows := bucketWriter{summary: newStoreSummary(loaded)}
+	documents, err := catalog.LoadAndVisit(r.registry.store.Reader, stored, func(document store.Document) { rows.addDocument(document) })
+	if err == nil {
+		err = r.registry.store.ScanMemberships(loaded.keys, func(membership store.Membership) { rows.addMembership(membership) })
+	}
+	if rows.flushBucket(); err == nil && rows.summary.buckets.Len() > 0 {
+		r.summary.Store(rows.summary)
 	}
 	return documents, err
-}
-
-// RunSummaries keeps a recent storeSummary on each replica that expects a gate, until ctx ends. It must return before Close is called.
-func (s *Service) RunSummaries(ctx context.Context) {
-	for ctxtime.TrySleep(ctx, summaryPollInterval) {
-		for _, r := range s.getReplicas() {
-			if err := r.updateSummary(ctx); err != nil {
-				// The gate reads the same rows, and reports the error.
-				s.config.Logger.Debug("cannot summarize the store", "partition", r.id, "error", err)
-			}
-		}
-	}
-}
-
-// updateSummary also releases a summary that can no longer be used.
-func (r *replica) updateSummary(ctx context.Context) error {
-	current, previous := r.state.Load(), r.summary.Load()
-	if previous != nil && (current == nil || !previous.canAdvanceTo(current)) && r.summary.CompareAndSwap(previous, nil) {
-		previous = nil
-	}
-	if current == nil || !current.expectsGate() || previous != nil && time.Since(previous.updateTime) < summaryUpdateInterval {
-		return nil
-	}
-	r.applyMutex.RLock()
-	current, snapshot := r.state.Load(), r.registry.store.NewSnapshot(r.id)
-	r.applyMutex.RUnlock()
-	defer snapshot.Close() //nolint:errcheck // Closing a Pebble snapshot cannot fail.
-	if current == nil {
-		return nil
-	}
-	ctx, cancel := snapshot.WatchInterruption(ctx)
-	defer cancel()
-	next, _, err := summarizer{snapshot: snapshot, state: current, yielder: &pressure.Yielder{}}.summarizeStore(ctx, previous)
-	if err == nil {
-		r.summary.CompareAndSwap(previous, next)
-	}
-	return err
-}
-
-// expectsGate reports whether a generation is building or ready, and has not yet passed the gate of a cutover or the audit that replaces it.
-func (s *state) expectsGate() bool {
-	for _, g := range s.generations {
-		if settings := g.GetSettings(); !settings.Paused && (g.NeedsAudit() ||
-			!settings.IsActive && settings.RequiredTimestamp == 0 && settings.Id != s.configuration.GetRoute().GetPreviousGenerationId()) {
-			return true
-		}
-	}
-	return false
 }

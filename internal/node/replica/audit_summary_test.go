@@ -2,8 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,20 +11,19 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/load/pressure"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/composite"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
-// sumBuckets returns one bucket for each organization.
-func sumBuckets(summary *storeSummary) map[string]rowBucket {
-	sums := map[string]rowBucket{}
-	for _, added := range summary.buckets {
-		sum := sums[added.org]
-		sums[added.org] = rowBucket{
-			documents: sum.documents + added.documents, liveACLs: sum.liveACLs + added.liveACLs, allACLs: sum.allACLs + added.allACLs,
-			rowCount: sum.rowCount + added.rowCount, liveCount: sum.liveCount + added.liveCount,
-		}
-	}
-	return sums
+// describeSums omits the organizations that have no live row, since an advanced summary can still list them.
+func describeSums(summary *storeSummary) []any {
+	orgs := maps.Clone(summary.orgs)
+	maps.DeleteFunc(orgs, func(_ string, digests catalog.Digests) bool { return digests == catalog.Digests{} })
+	return []any{orgs, summary.permissionsDigest, summary.liveCount}
 }
 
 // This also shows that every write which changes a digest has a position entry.
@@ -36,6 +35,7 @@ func TestAdvancedSummaryEqualsAFullScan(t *testing.T) {
 		for step := range 150 {
 			for range random.IntN(8) {
 				writer.ApplyOperation(storetest.DrawOperation(random, 100, 6))
+				writer.ApplyOperation(storetest.NewMembership("org1", fmt.Sprint(random.IntN(9)), fmt.Sprint("user:", random.IntN(20)), int64(step+1), random.IntN(3) > 0))
 				writer.ApplyOperation(writer.DrawRepairOperation(random, fmt.Sprint("org", random.IntN(1+step/20)), 30))
 			}
 			if step == 100 {
@@ -53,7 +53,7 @@ func TestAdvancedSummaryEqualsAFullScan(t *testing.T) {
 			}
 			require.NoError(t, err)
 			require.NoError(t, snapshot.Close())
-			require.Equal(t, sumBuckets(expected), sumBuckets(summary), "seed=%d, step=%d", seed, step)
+			require.Equal(t, describeSums(expected), describeSums(summary), "seed=%d, step=%d", seed, step)
 		}
 		require.Equal(t, 2, fullScanCount, "only the first summary and the erasure need a full scan")
 	}
@@ -98,7 +98,8 @@ func TestAuditFindsAWriteThatTheCatalogMissedAfterTheSummary(t *testing.T) {
 func TestWrongSummaryDoesNotFailAnAudit(t *testing.T) {
 	_, r := startGateSummary(t)
 	audit := captureAudit(t, r)
-	audit.summary.buckets = slices.Delete(audit.summary.buckets, 3, 4)
+	bucket, _ := audit.summary.buckets.GetAt(3)
+	audit.summary.removeBucket(bucket.firstKey)
 	require.NoError(t, audit.compareAll(t.Context()))
 	require.False(t, audit.isCatalogDamaged)
 	require.EqualValues(t, 200, audit.documentCount)
@@ -107,9 +108,9 @@ func TestWrongSummaryDoesNotFailAnAudit(t *testing.T) {
 func TestExpiredSummaryIsReplacedByAFullScan(t *testing.T) {
 	_, r := startGateSummary(t)
 	expired := r.summary.Load()
-	expired.scanTime, expired.buckets = expired.scanTime.Add(-maxSummaryAge), nil
+	expired.scanTime, expired.liveCount = expired.scanTime.Add(-maxSummaryAge), 0
 	require.NoError(t, r.updateSummary(t.Context()))
-	require.EqualValues(t, 200, sumBuckets(r.summary.Load())[splitOrg].liveCount)
+	require.EqualValues(t, 200, r.summary.Load().liveCount)
 }
 
 func TestGateAfterARestartUsesTheRowsThatTheLoadHasRead(t *testing.T) {
@@ -123,4 +124,77 @@ func TestGateAfterARestartUsesTheRowsThatTheLoadHasRead(t *testing.T) {
 	require.False(t, audit.isCatalogDamaged)
 	require.EqualValues(t, 199, audit.documentCount)
 	require.Equal(t, loaded.scanTime, audit.summary.scanTime, "the audit has read all rows")
+}
+
+func TestAuditFindsAMembershipThatTheCatalogMissedAfterTheSummary(t *testing.T) {
+	n, r := startGateSummary(t)
+	before := captureAudit(t, r)
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewMembership(splitOrg, "team", "user:ann", 1, true)}})
+	damaged := captureAudit(t, r)
+	damaged.views = before.views
+	require.NoError(t, damaged.compareAll(t.Context()))
+	require.Equal(t, `the enforced memberships of organization "acme" differ from the stored ones`, damaged.permissions.String())
+}
+
+func setPaused(n splitNode, r *replica, isPaused bool) {
+	configuration := r.state.Load().configuration.CloneVT()
+	configuration.Revision, configuration.Generations[0].Paused = configuration.Revision+1, isPaused
+	n.applyRecord(r, &pb.Record{Configuration: configuration})
+}
+
+func TestAuditFindsWhatAnIndexLostOrMissedAfterTheSummary(t *testing.T) {
+	for expected, operation := range map[string]*pb.Operation{
+		` lacks "new" in organization "acme"`:                                         storetest.NewPut(splitOrg, "new", 1, "text", nil),
+		` holds a deleted, superseded or repeated text of "7" in organization "acme"`: storetest.NewDelete(splitOrg, "7", 9),
+		` holds a deleted, superseded or repeated text of "8" in organization "acme"`: storetest.NewPut(splitOrg, "8", 9, "edited", nil),
+		` lacks "3" in organization "acme"`:                                           nil,
+	} {
+		n, r := startGateSummary(t)
+		n.countIndexedDocuments(r)
+		require.NoError(t, r.updateSummary(t.Context()))
+		setPaused(n, r, true)
+		g, org := r.state.Load().generations[1], r.state.Load().catalog.GetOrg(splitOrg)
+		if operation != nil {
+			n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{operation}})
+		} else {
+			ordinal, _ := org.GetView().FindOrdinal(keyspace.HashName("3"), 0)
+			g.GetIndex(splitOrg).ReindexDocuments(org, []search.Ordinal{search.Ordinal(ordinal)})
+		}
+		audit := captureAudit(t, r)
+		audit.generations = []*composite.Generation{g}
+		require.NoError(t, audit.compareAll(t.Context()))
+		require.Equal(t, g.GetSettings().Name+expected, audit.documents.String())
+	}
+}
+
+func TestSumsMatchAnIndexThatIsAheadOfTheRecord(t *testing.T) {
+	n, r := startGateSummary(t)
+	for version := range int64(5) {
+		n.countIndexedDocuments(r)
+		audit := captureAudit(t, r)
+		n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{
+			storetest.NewDelete(splitOrg, fmt.Sprint(version), 9), storetest.NewDelete(splitOrg, fmt.Sprint(10+version), 9),
+			storetest.NewPut(splitOrg, "50", 9+version, fmt.Sprint("text ", version), nil), storetest.NewPut(splitOrg, fmt.Sprint("new", version), 1, "text", nil),
+		}})
+		n.countIndexedDocuments(r)
+		indexes := []*generation.Index{audit.state.generations[1].GetIndex(splitOrg)}
+		_, differing := audit.summary.memory.compareOrg(audit.state, splitOrg, audit.views[splitOrg], indexes, &pressure.Yielder{})
+		require.Empty(t, differing, "version=%d", version)
+	}
+}
+
+func TestViewsAreRetainedOnlyWhileAGateIsLikely(t *testing.T) {
+	n, r := startGateSummary(t)
+	setRoute := func(activeID, previousID uint64) {
+		configuration := r.state.Load().configuration.CloneVT()
+		configuration.Revision, configuration.Generations[1].RequiredTimestamp = configuration.Revision+1, 1
+		configuration.Route = &pb.Route{Epoch: configuration.Revision, ActiveGenerationId: activeID, PreviousGenerationId: previousID}
+		n.applyRecord(r, &pb.Record{Configuration: configuration})
+		require.NoError(t, r.updateSummary(t.Context()))
+	}
+	require.NotEmpty(t, r.summary.Load().memory.orgs)
+	setRoute(2, 1)
+	require.Empty(t, r.summary.Load().memory.orgs)
+	setRoute(1, 2)
+	require.NotEmpty(t, r.summary.Load().memory.orgs)
 }

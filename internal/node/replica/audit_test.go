@@ -47,7 +47,7 @@ func TestAuditNamesTheDocumentsInWhichAGenerationDiffers(t *testing.T) {
 	}
 }
 
-// BenchmarkAudit compares a store and two generations, which are the same one twice.
+// BenchmarkAudit compares a store, a catalog and one generation.
 func BenchmarkAudit(b *testing.B) {
 	const documentCount = 300_000
 	n := openSplitNode(b, b.TempDir())
@@ -65,10 +65,11 @@ func BenchmarkAudit(b *testing.B) {
 	current := r.state.Load()
 	captured := r.captureCheckpoint(1, current)
 	defer func() { require.NoError(b, captured.snapshot.Close()) }()
-	summary, _, err := summarizer{snapshot: captured.snapshot, state: current}.summarizeStore(b.Context(), nil)
-	require.NoError(b, err)
+	generations := []*composite.Generation{current.generations[1]}
+	first := &audit{checkpoint: captured, generations: generations}
+	require.NoError(b, first.compareAll(b.Context()))
 	for name, template := range map[string]audit{
-		"gate":             {summary: summary},
+		"gate":             {summary: first.summary},
 		"gate_full_scan":   {},
 		"periodic_unpaced": {registers: &registerDigest{}},
 		"periodic":         {registers: &registerDigest{}, yielder: pressure.Yielder{SleepFactor: auditSleepFactor}},
@@ -77,7 +78,7 @@ func BenchmarkAudit(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				audit := template
-				audit.checkpoint, audit.generations = captured, []*composite.Generation{current.generations[1], current.generations[1]}
+				audit.checkpoint, audit.generations = captured, generations
 				if require.NoError(b, audit.compareAll(b.Context())); audit.documentCount != documentCount || audit.documents.count > 0 {
 					b.Fatalf("documentCount=%d, expected %d; mismatches: %s", audit.documentCount, documentCount, &audit.documents)
 				}
@@ -85,9 +86,29 @@ func BenchmarkAudit(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*documentCount), "ns/document")
 		})
 	}
+	b.Run("gate_after_writes", func(b *testing.B) {
+		const writeCount = 200
+		summary, version := first.summary, int64(1)
+		for b.Loop() {
+			b.StopTimer()
+			record := &pb.Record{}
+			for range writeCount {
+				version++
+				record.Operations = append(record.Operations, storetest.NewPut(splitOrg, fmt.Sprint("ticket-", 1+version*7919%(documentCount-1)), version, fmt.Sprint(version), nil))
+			}
+			n.applyRecord(r, record)
+			n.countIndexedDocuments(r)
+			next := &audit{checkpoint: r.captureCheckpoint(1, r.state.Load()), generations: generations, summary: summary}
+			b.StartTimer()
+			require.NoError(b, next.compareAll(b.Context()))
+			next.closeSnapshot()
+			summary = next.summary
+		}
+		b.ReportMetric(float64(b.Elapsed())/float64(b.N*writeCount), "ns/write")
+	})
 }
 
-func TestCanceledAuditEndsWithinMembershipsAndWithinAGeneration(t *testing.T) {
+func TestCanceledAuditEndsWithinTheStoreAndWithinAGeneration(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
 	r := n.loadParent(10)
 	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{
@@ -96,17 +117,11 @@ func TestCanceledAuditEndsWithinMembershipsAndWithinAGeneration(t *testing.T) {
 	current := r.state.Load()
 	captured := r.captureCheckpoint(1, current)
 	defer captured.closeSnapshot()
-	canceled := &audit{checkpoint: captured}
-	_, _, err := canceled.digestStore(t.Context())
-	require.NoError(t, err)
+	canceled := &audit{checkpoint: captured, registers: &registerDigest{}}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-
-	// With its summary, the audit reads only the memberships.
-	canceled.registers = &registerDigest{}
-	_, _, err = canceled.digestStore(ctx)
-	require.ErrorIs(t, err, context.Canceled)
-	require.Zero(t, canceled.registers.sum)
+	require.ErrorIs(t, canceled.compareAll(ctx), context.Canceled)
+	require.Nil(t, canceled.summary)
 
 	n.countIndexedDocuments(r)
 	org := current.catalog.GetOrg(splitOrg)

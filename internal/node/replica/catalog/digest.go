@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
-	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -135,25 +134,4 @@ func (v *View) DigestACLs(yield func(Entry, Digest) bool) {
 }
 
 // ComputeDigests summarizes what queries enforce, from the entries themselves.
-func (v *View) ComputeDigests() (digests Digests) {
-	var yielder pressure.Yielder
-	for entry, acl := range v.DigestACLs {
-		yielder.Yield()
-		digests.Documents += digestDocument(entry)
-		digests.ACLs += acl
-	}
-	if digests.Memberships = v.digestMemberships(&v.memberships, false); v.closedMemberships != nil {
-		digests.Memberships += v.digestMemberships(v.closedMemberships, true)
-	}
-	return digests
-}
-
-func (v *View) digestMemberships(memberships *membershipView, areClosed bool) (digest Digest) {
-	names := &v.principals
-	for member := range principalID(memberships.roots.length) {
-		for id := range memberships.listGroups(member) {
-			digest += digestMembership(v.org.Hash, string(names.getName(member)), string(names.getName(id)), areClosed)
-		}
-	}
-	return digest
-}
+func (v *View) ComputeDigests() Digests { return new(Digester).DigestView(v, nil) }

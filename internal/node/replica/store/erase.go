@@ -115,7 +115,12 @@ func (r Reader) scanRegisters(table byte, keys keyspace.Range, visit func(key, v
 	if err != nil {
 		return err
 	}
-	return r.scanSpan(getRangeSpan(table, keys), func(key, value []byte) error {
+	return r.scanSpan(getRangeSpan(table, keys), skipErasedRegisters(listed, visit))
+}
+
+// skipErasedRegisters returns a visitor of one table's registers, in key order, that passes those outside listed to visit.
+func skipErasedRegisters(listed []*pb.Erasure, visit func(key, value []byte) error) func(key, value []byte) error {
+	return func(key, value []byte) error {
 		var org []byte
 		if err := decodeRegisterKey(key, &org); err != nil {
 			return err
@@ -130,7 +135,7 @@ func (r Reader) scanRegisters(table byte, keys keyspace.Range, visit func(key, v
 			}
 		}
 		return visit(key, value)
-	})
+	}
 }
 
 // writeErasure stores erasure and schedules its purge.

@@ -53,6 +53,10 @@ func (r Reader) scanSpan(span pebble.KeyRange, visit func(key, value []byte) err
 	if err != nil {
 		return err
 	}
+	return errors.Join(visitPairs(iterator, visit), iterator.Close())
+}
+
+func visitPairs(iterator *pebble.Iterator, visit func(key, value []byte) error) (err error) {
 	for iterator.First(); err == nil && iterator.Valid(); iterator.Next() {
 		var value []byte
 		if value, err = iterator.ValueAndErr(); err == nil {
@@ -60,9 +64,9 @@ func (r Reader) scanSpan(span pebble.KeyRange, visit func(key, value []byte) err
 		}
 	}
 	if errors.Is(err, errStopScan) {
-		err = nil
+		return nil
 	}
-	return errors.Join(err, iterator.Close())
+	return err
 }
 
 // GetPartition returns a partition's state, which is zero for a new one, and its configuration,
@@ -134,13 +138,13 @@ func (d Document) GetPutBytes() int {
 // ScanDocuments visits every document of keys in key order, tombstones included. visit must not
 // retain StoredDocument, whose buffers are reused.
 func (r Reader) ScanDocuments(keys keyspace.Range, visit func(Document) error) error {
-	return r.scanDocuments(keys, false, visit)
+	return r.scanRegisters(tableDocuments, keys, r.newDocumentDecoder(false, visit))
 }
 
 // ScanDocumentsInPlace is ScanDocuments without allocations. Of a document, visit may retain only Org:
 // its other strings point into a block of the store.
 func (r Reader) ScanDocumentsInPlace(keys keyspace.Range, visit func(Document) error) error {
-	return r.scanDocuments(keys, true, visit)
+	return r.scanRegisters(tableDocuments, keys, r.newDocumentDecoder(true, visit))
 }
 
 // inPlaceDocument is decoded without copying its strings and bytes.
@@ -148,7 +152,7 @@ type inPlaceDocument struct{ *pb.StoredDocument }
 
 func (d inPlaceDocument) UnmarshalVT(value []byte) error { return d.UnmarshalVTUnsafe(value) }
 
-func (r Reader) scanDocuments(keys keyspace.Range, isInPlace bool, visit func(Document) error) error {
+func (r Reader) newDocumentDecoder(isInPlace bool, visit func(Document) error) func(key, value []byte) error {
 	var orgName string
 	stored, acl := &pb.StoredDocument{}, &pb.ACL{}
 	var histories [2]pb.RegisterHistory
@@ -156,7 +160,7 @@ func (r Reader) scanDocuments(keys keyspace.Range, isInPlace bool, visit func(Do
 	if isInPlace {
 		output = inPlaceDocument{stored}
 	}
-	return r.scanRegisters(tableDocuments, keys, func(key, value []byte) error {
+	return func(key, value []byte) error {
 		var org, id []byte
 		*acl = pb.ACL{Allow: acl.Allow[:0], Deny: acl.Deny[:0]}
 		for i := range histories {
@@ -180,18 +184,24 @@ func (r Reader) scanDocuments(keys keyspace.Range, isInPlace bool, visit func(Do
 			return err
 		}
 		return visit(document)
-	})
+	}
 }
 
 // ScanMemberships visits every membership register of keys, removed ones included.
 func (r Reader) ScanMemberships(keys keyspace.Range, visit func(Membership)) error {
-	return r.scanRegisters(tableMemberships, keys, func(key, value []byte) error {
+	return r.scanRegisters(tableMemberships, keys, newMembershipDecoder(func(membership Membership) error {
+		visit(membership)
+		return nil
+	}))
+}
+
+func newMembershipDecoder(visit func(Membership) error) func(key, value []byte) error {
+	return func(key, value []byte) error {
 		var org, group, principal []byte
 		stored := &pb.StoredMembership{}
 		if err := errors.Join(decodeRegisterKey(key, &org, &group, &principal), decodeMessage(value, stored)); err != nil {
 			return err
 		}
-		visit(Membership{string(org), string(group), string(principal), stored})
-		return nil
-	})
+		return visit(Membership{string(org), string(group), string(principal), stored})
+	}
 }
