@@ -121,12 +121,12 @@ func (p *principalNames) acquireNames(output principalList, names []string) prin
 }
 
 // releaseACL removes the references of a document. It calls onRemoval for each name that has no further one.
-func (p *principalNames) releaseACL(encoded payload, onRemoval func(name []byte)) {
+func (p *principalNames) releaseACL(encoded payload, onRemoval func(id principalID, name []byte)) {
 	for id := range encoded.listPrincipals {
 		if count := &p.referenceCounts[id]; *count != pinnedCount {
 			if *count--; *count == 0 {
 				_, name := p.names.getSlot(uint32(id))
-				onRemoval(name)
+				onRemoval(id, name)
 				p.removeName(id)
 			}
 		}

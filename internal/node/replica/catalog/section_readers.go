@@ -23,6 +23,17 @@ func (r *sectionReaders) growWords(wordCount int) {
 	r.words = words
 }
 
+func (r *sectionReaders) containsID(id principalID) bool {
+	return int(id/64) < len(r.words) && r.words[id/64].Load()>>(id%64)&1 != 0
+}
+
+// recordRemoval follows the release of a principal's last reference, after which no subject holds its ID.
+func (r *sectionReaders) recordRemoval(id principalID) {
+	if r.containsID(id) {
+		r.floor = r.revision
+	}
+}
+
 func (r sectionReaders) clone() sectionReaders {
 	r.growWords(len(r.words))
 	return r
@@ -53,10 +64,8 @@ func (v *View) HasHadSections() bool { return v.sectionReaders.revision != 0 }
 func (m *Matcher) MayReadSections() bool { return m.view.SectionedCount > 0 && m.isSectionReader() }
 
 func (m *Matcher) isSectionReader() bool {
-	words := m.view.sectionReaders.words
-	return len(words) > 0 && slices.ContainsFunc(m.subject.ids, func(id principalID) bool {
-		return int(id/64) < len(words) && words[id/64].Load()>>(id%64)&1 != 0
-	})
+	readers := &m.view.sectionReaders
+	return len(readers.words) > 0 && slices.ContainsFunc(m.subject.ids, readers.containsID)
 }
 
 // GetSectionTimestamp returns a position after which no write has changed the sections that the subject may read. A search is not

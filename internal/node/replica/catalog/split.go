@@ -79,6 +79,7 @@ func (o *Org) copyDocuments(firstHash uint64, owner *Catalog) *Org {
 		}
 	}
 	copied.principals.countReferences(&copied.documents.tableView)
+	copied.sectionReaders.floor = copied.sectionReaders.revision
 	copied.rebuildOrdinalsLocked()
 	return copied
 }
