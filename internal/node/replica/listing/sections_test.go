@@ -50,7 +50,7 @@ func TestPageDependsOnTheWritesToReadableSections(t *testing.T) {
 		return modelState{model: m, catalog: m.catalog.GetView(orgName), index: m.index.GetView()}
 	}
 	statistics := search.Statistics{DocumentCount: 600, ChunkCount: 600, ChunkTokenCount: 3000, TitleFrequencies: []uint64{0}, ChunkFrequencies: []uint64{10}}
-	changedCount, independentCount := 0, 0
+	var changedCount, aclWriteCount, independentCount int
 	for range 200 {
 		before := pinState()
 		m.writeSections(fmt.Sprint("s", random.IntN(5)), strings.Repeat("refund ", random.IntN(3))+"note", []string{"user:ann", "user:bob"}[random.IntN(2)])
@@ -65,12 +65,15 @@ func TestPageDependsOnTheWritesToReadableSections(t *testing.T) {
 		}
 		page, dependency := after.findPage(t, &pb.SearchRequest{Query: "refund", Limit: 5}, "customer", statistics, before.catalog.Revision)
 		require.Empty(t, page)
-		if dependency <= before.catalog.Revision {
-			independentCount++
+		// A replaced text has left the index with its segment, so any search may depend on that write.
+		if after.catalog.TextRevision == before.catalog.TextRevision {
+			if aclWriteCount++; dependency <= before.catalog.Revision {
+				independentCount++
+			}
 		}
 	}
 	require.Greater(t, changedCount, 100)
-	require.Greater(t, independentCount, 150, "a user without sections seldom waits for a write to one")
+	require.Greater(t, independentCount, aclWriteCount*9/10, "a user without sections seldom waits for a write to one")
 }
 
 func TestColumnOfSectionsEqualsTheCatalog(t *testing.T) {
