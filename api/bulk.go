@@ -45,6 +45,8 @@ type Operation struct {
 	ContentType string     `json:"content_type,omitempty"`
 	Attributes  Attributes `json:"attributes,omitzero"`
 	ACL         *ACL       `json:"acl,omitempty"`
+	// Sections has the texts of an OpPut, or the lists of an OpSetACL.
+	Sections OperationSections `json:"sections,omitzero"`
 	// These five are for OpSetACL, and mean the same as in ACL. OpAwaitText also takes AwaitedAttributesVersion, and then needs no Version.
 	// In the feed, any change of a document can have the awaited versions.
 	Allow                    []string `json:"allow,omitempty"`

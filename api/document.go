@@ -22,6 +22,8 @@ type ACL struct {
 	Version int64    `json:"version"`
 	Allow   []string `json:"allow,omitempty"`
 	Deny    []string `json:"deny,omitempty"`
+	// Sections has the lists of each section by its name. No user reads a section that is absent here.
+	Sections map[string]SectionACL `json:"sections,omitempty"`
 	// Epoch is the ACL register's current one. Only a write with a fenced version needs it.
 	Epoch int64 `json:"epoch,omitzero"`
 	// AwaitedVersion is that of the last put before this ACL. If the ACL changes the lists, it hides the
@@ -38,7 +40,9 @@ type Document struct {
 	Version int64  `json:"version"`
 	Title   string `json:"title,omitempty"`
 	Body    string `json:"body,omitempty"`
-	// ContentType is the format of Body: ContentTypePlain or ContentTypeHTML. If it is empty, the scheme decides.
+	// Sections has further texts by name. A user reads one only if ACL.Sections allows it too, and a read omits the others.
+	Sections map[string]string `json:"sections,omitempty"`
+	// ContentType is the format of Body and Sections: ContentTypePlain or ContentTypeHTML. If it is empty, the scheme decides.
 	ContentType string     `json:"content_type,omitempty"`
 	Attributes  Attributes `json:"attributes,omitempty"`
 	ACL         *ACL       `json:"acl,omitempty"`

@@ -21,7 +21,7 @@ type schema struct {
 
 // bodyTypes maps the schemas of whole bodies to their types. The others are reached through fields.
 var bodyTypes = map[string]any{
-	"Put": Document{}, "WriteResult": WriteResult{}, "BulkResponse": BulkResponse{}, "Changes": ChangesResponse{},
+	"Put": Document{}, "SectionACL": SectionACL{}, "WriteResult": WriteResult{}, "BulkResponse": BulkResponse{}, "Changes": ChangesResponse{},
 	"SearchRequest": SearchRequest{}, "Range": Range{}, "Condition": Condition{}, "SearchResponse": SearchResponse{}, "Facet": Facet{},
 	"RangeFacet": RangeFacet{}, "RangeCount": RangeCount{},
 	"EstimateRequest": EstimateRequest{}, "Estimate": Estimate{},

@@ -55,7 +55,7 @@ func (c *Client) GetDocument(ctx context.Context, org, id string) (*Document, er
 	return callJSON[Document](ctx, c, http.MethodGet, formatDocumentPath(org, id), nil)
 }
 
-// GetDocumentAsUser is GetDocument, but also fails with CodeNotFound if user may not read it.
+// GetDocumentAsUser is GetDocument, but also fails with CodeNotFound if user may not read it. It omits the sections that user may not read.
 func (c *Client) GetDocumentAsUser(ctx context.Context, org, id, user string) (*Document, error) {
 	return callJSON[Document](ctx, c, http.MethodGet, formatDocumentPath(org, id)+"?user="+url.QueryEscape(user), nil)
 }

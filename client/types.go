@@ -50,6 +50,8 @@ type (
 	Member                  = api.Member
 	MemberList              = api.MemberList
 	Operation               = api.Operation
+	OperationSections       = api.OperationSections
+	SectionACL              = api.SectionACL
 	OrgChange               = api.OrgChange
 	OrgPartitions           = api.OrgPartitions
 	Partition               = api.Partition

@@ -17,13 +17,14 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/cli/transfer"
 )
 
 type importFlags struct {
 	options                                                    transfer.ImportOptions
 	format, compression, encoding, delimiter, decimalSeparator string
-	columns                                                    []string
+	columns, sectionAllows                                     []string
 }
 
 func newImportCommand() *cobra.Command {
@@ -42,6 +43,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&f.options.Org, "org", "", "`ORG` of the records that name none")
 	flags.Int64Var(&f.options.Version, "version", 1, "version of the documents that have none")
 	flags.StringSliceVar(&f.options.Allow, "allow", nil, "`PRINCIPALS` that may read documents without an allow list, such as everyone")
+	flags.StringArrayVar(&f.sectionAllows, "section-allow", nil, "`NAME=PRINCIPALS` may read the section NAME of documents without an allow list for it (repeatable)")
 	flags.StringVar(&f.format, "format", "", "ndjson or csv (default from the extension, else ndjson)")
 	flags.StringVar(&f.compression, "compression", "", compressionUsage)
 	flags.StringVar(&f.encoding, "encoding", "utf-8", "encoding of a file without a byte order mark, such as windows-1252")
@@ -99,7 +101,28 @@ func (f *importFlags) completeOptions() (err error) {
 			return newUsageError("--allow: %w", err)
 		}
 	}
-	return f.completeCSVOptions()
+	return cmp.Or(f.completeSectionOptions(), f.completeCSVOptions())
+}
+
+func (f *importFlags) completeSectionOptions() error {
+	f.options.SectionAllow = map[string][]string{}
+	for _, value := range f.sectionAllows {
+		name, principals, hasPrincipals := strings.Cut(value, "=")
+		if name = strings.TrimSpace(name); !hasPrincipals || document.ValidateSectionName(name) != nil {
+			return newUsageError("--section-allow is %q, expected NAME=PRINCIPALS, such as notes=group:agents,user:ann, with ASCII letters, digits, _ and - in NAME", value)
+		}
+		for principal := range strings.SplitSeq(principals, ",") {
+			principal = strings.TrimSpace(principal)
+			if err := transfer.CheckPrincipal(principal); err != nil {
+				return newUsageError("--section-allow: %w", err)
+			}
+			f.options.SectionAllow[name] = append(f.options.SectionAllow[name], principal)
+		}
+	}
+	if len(f.options.SectionAllow) > document.MaxSectionCount {
+		return newUsageError("--section-allow names %d sections, the limit is %d", len(f.options.SectionAllow), document.MaxSectionCount)
+	}
+	return nil
 }
 
 func (f *importFlags) completeCSVOptions() error {
@@ -263,6 +286,9 @@ func classifyImportError(err error, summary transfer.ImportSummary) error {
 func printImportWarnings(call clientCall, summary transfer.ImportSummary) {
 	if summary.NoReadersCount > 0 {
 		call.command.PrintErrf("Warning: %d documents have an empty allow list, so nobody finds them.\n", summary.NoReadersCount)
+	}
+	if summary.UnreadableSectionCount > 0 {
+		call.command.PrintErrf("Warning: %d documents have a section without an allow list, so nobody reads it. Add one, or pass --section-allow.\n", summary.UnreadableSectionCount)
 	}
 	if summary.NoACLCount > 0 {
 		call.command.PrintErrf("Warning: %d documents have no allow list. Those that had an ACL keep it, and nobody finds the others. "+

@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/jsonitems"
 )
@@ -160,8 +161,6 @@ func requireVersion(field string, value version) error {
 // principalList is an allow or deny list.
 type principalList []string
 
-var errTooManyPrincipals = newInvalidError("acl: allow and deny together exceed the limit of %d principals", identifier.MaxACLPrincipals)
-
 // UnmarshalJSONFrom stops at the limit, so that a large body cannot become a far larger slice.
 func (l *principalList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	token, err := decoder.ReadToken()
@@ -178,7 +177,7 @@ func (l *principalList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 			return newInvalidError("%s must be a string", formatField(decoder.StackPointer()))
 		}
 		if *l = append(*l, token.String()); len(*l) > identifier.MaxACLPrincipals {
-			return errTooManyPrincipals
+			return document.ErrTooManyPrincipals
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -25,7 +26,7 @@ type documentReader struct {
 }
 
 // readDocument returns nil if the document is absent or deleted, or if user is set and may not read
-// it. It is linearizable.
+// it. It omits the sections that such a user may not read, and is linearizable.
 func (r *documentReader) readDocument(ctx context.Context, org, id, user string) (*pb.Operation, error) {
 	return routing.FollowSplits(ctx, r.routing, keyspace.GetOrgRange(org), func(current *clustermap.Map) (*pb.Operation, error) {
 		return r.readDocumentByMap(ctx, current, org, id, user)
@@ -80,18 +81,24 @@ func (r *documentReader) readDocumentByMap(ctx context.Context, current *cluster
 }
 
 // isAccessConstant reports whether the ACL of reply and changed are known, and changed cannot have
-// altered the access of a user who held principals.
+// altered the access of a user who held principals, to the document or to a section.
 func isAccessConstant(reply *pb.GetDocumentResponse, principals []string, changed *pb.ChangedGroups) bool {
 	if changed == nil {
 		return false
 	}
 	lost := slices.Sorted(slices.Values(changed.Lost))
 	retained := slices.DeleteFunc(slices.Clone(principals), func(name string) bool { return containsAny(lost, []string{name}) })
-	if acl := reply.Document.GetAcl(); acl != nil {
-		return containsAny(acl.Allow, retained) && !containsAny(acl.Deny, changed.Gained)
+	dropped := slices.DeleteFunc(slices.Clone(principals), func(name string) bool { return !containsAny(lost, []string{name}) })
+	staysAllowed := func(lists document.Lists) bool {
+		return containsAny(lists.GetAllow(), retained) && !containsAny(lists.GetDeny(), changed.Gained) && !containsAny(lists.GetDeny(), dropped)
 	}
-	acl := reply.UnreadableAcl
-	return acl != nil && (containsAny(acl.Deny, retained) || !containsAny(acl.Allow, principals) && !containsAny(acl.Allow, changed.Gained))
+	staysDenied := func(lists document.Lists) bool {
+		return containsAny(lists.GetDeny(), retained) || !containsAny(lists.GetAllow(), principals) && !containsAny(lists.GetAllow(), changed.Gained)
+	}
+	if acl := reply.Document.GetAcl(); acl != nil {
+		return staysAllowed(acl) && !slices.ContainsFunc(acl.Sections, func(section *pb.SectionACL) bool { return !staysAllowed(section) && !staysDenied(section) })
+	}
+	return reply.UnreadableAcl != nil && staysDenied(reply.UnreadableAcl)
 }
 
 func containsAny(sortedSet, elements []string) bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -25,13 +26,21 @@ func validateUnprefixedID(field, value string) error {
 // stored such IDs, so a verbatim removal skips it.
 func rejectPrefixedIDs(operation *pb.Operation) error {
 	if !isMembership(operation.Kind) {
-		return cmp.Or(identifier.RejectDoublePrefixes("allow", operation.Acl.GetAllow()...), identifier.RejectDoublePrefixes("deny", operation.Acl.GetDeny()...))
+		err := rejectPrefixedLists("", operation.Acl)
+		for _, section := range operation.Acl.GetSections() {
+			err = cmp.Or(err, rejectPrefixedLists("sections."+section.Name+".", section))
+		}
+		return err
 	}
 	err := cmp.Or(validateUnprefixedID("group", operation.Id), identifier.RejectDoublePrefixes("principal", operation.Principal))
 	if err != nil && operation.Kind == kindRemoveMember {
 		return newInvalidError("%s; DELETE with ?verbatim=true removes a membership that was stored with the prefix", apierror.Convert(err).Detail)
 	}
 	return err
+}
+
+func rejectPrefixedLists(prefix string, lists document.Lists) error {
+	return cmp.Or(identifier.RejectDoublePrefixes(prefix+"allow", lists.GetAllow()...), identifier.RejectDoublePrefixes(prefix+"deny", lists.GetDeny()...))
 }
 
 // permissionUnmarshalers keep null from counting as an absent field, which would leave the previous ACL in effect.

@@ -5,16 +5,22 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
 // textFields may hold half of an escaped surrogate pair, which a source system leaves when it truncates UTF-16 text.
 // Identifiers and principals may not: two different ones would become equal.
-var textFields = []string{"title", "body", "attributes", "filter", "query", "text"}
+var textFields = []string{"title", "body", "sections", "attributes", "filter", "query", "text"}
 
 // replaceLoneSurrogates returns the JSON object data with U+FFFD for each lone surrogate in its textFields, or nil
 // unless that makes it valid. The same holds for the bulk line in its member "write".
 func replaceLoneSurrogates(data []byte) jsontext.Value { return replaceInTextFields(data, true) }
+
+// hasPrincipals reports whether the value of "sections" may be that of an ACL.
+func hasPrincipals(sections jsontext.Value) bool {
+	return json.Unmarshal(sections, new(map[string]string), jsontext.AllowInvalidUTF8(true)) != nil
+}
 
 func replaceInTextFields(data []byte, mayHaveLine bool) (repaired jsontext.Value) {
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowInvalidUTF8(true))
@@ -27,11 +33,11 @@ func replaceInTextFields(data []byte, mayHaveLine bool) (repaired jsontext.Value
 		if err != nil {
 			return nil
 		}
-		isText, isLine := slices.Contains(textFields, name.String()), mayHaveLine && name.String() == "write"
+		isText, isLine, isSections := slices.Contains(textFields, name.String()), mayHaveLine && name.String() == "write", name.String() == "sections"
 		value, err := decoder.ReadValue()
 		if err != nil {
 			return nil
-		} else if !isText && !isLine {
+		} else if !isText && !isLine || isSections && hasPrincipals(value) {
 			continue
 		}
 		endOffset := int(decoder.InputOffset())

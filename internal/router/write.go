@@ -5,7 +5,9 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	clusterversion "github.com/genswitch/genswitch/internal/cluster/version"
 	"github.com/genswitch/genswitch/internal/router/ingest"
 )
 
@@ -83,6 +85,13 @@ func (s *server) writeWithQueryVersion(ctx context.Context, x *exchange, operati
 
 // writeOperation returns a failed write as a response, since that can have the result of its ACL.
 func (s *server) writeOperation(ctx context.Context, x *exchange, operation *pb.Operation) (response, error) {
+	if document.UsesSections(operation) {
+		if current, err := s.routing.WaitForMap(ctx); err != nil {
+			return response{}, err
+		} else if err := clusterversion.CheckSections(current.Configuration, operation); err != nil {
+			return response{}, err
+		}
+	}
 	line := &ingest.Line{Number: 1, Operation: operation}
 	x.filter.setContentHash(line)
 	if s.writer.WriteSingle(ctx, line, x.editRefusal).Err == nil {

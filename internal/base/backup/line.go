@@ -22,20 +22,21 @@ const (
 // lineJSON is a pb.RegisterState with its names. Op names the first register that the state has, and the further ones are
 // nested. A register without a value has version 0, and is a delete, an empty ACL or a removal.
 type lineJSON struct {
-	Op          string               `json:"op"`
-	Org         string               `json:"org"`
-	ID          string               `json:"id,omitzero"`
-	Group       string               `json:"group,omitzero"`
-	Principal   string               `json:"principal,omitzero"`
-	Version     int64                `json:"version"`
-	Title       *string              `json:"title,omitzero"`
-	Body        *string              `json:"body,omitzero"`
-	ContentType document.ContentType `json:"content_type,omitzero"`
-	Attributes  attribute.Encoded    `json:"attributes,omitzero"`
-	Allow       []string             `json:"allow,omitzero"`
-	Deny        []string             `json:"deny,omitzero"`
-	Sets        synonym.Sets         `json:"sets,omitzero"`
-	Repair      *repairJSON          `json:"repair_state,omitzero"`
+	Op          string                 `json:"op"`
+	Org         string                 `json:"org"`
+	ID          string                 `json:"id,omitzero"`
+	Group       string                 `json:"group,omitzero"`
+	Principal   string                 `json:"principal,omitzero"`
+	Version     int64                  `json:"version"`
+	Title       *string                `json:"title,omitzero"`
+	Body        *string                `json:"body,omitzero"`
+	Sections    *document.SectionsJSON `json:"sections,omitzero"`
+	ContentType document.ContentType   `json:"content_type,omitzero"`
+	Attributes  attribute.Encoded      `json:"attributes,omitzero"`
+	Allow       []string               `json:"allow,omitzero"`
+	Deny        []string               `json:"deny,omitzero"`
+	Sets        synonym.Sets           `json:"sets,omitzero"`
+	Repair      *repairJSON            `json:"repair_state,omitzero"`
 
 	AttributeUpdate *attributeUpdateJSON `json:"attribute_update,omitzero"`
 	ACL             *aclJSON             `json:"acl,omitzero"`
@@ -48,10 +49,11 @@ type attributeUpdateJSON struct {
 }
 
 type aclJSON struct {
-	Version int64       `json:"version"`
-	Allow   []string    `json:"allow"`
-	Deny    []string    `json:"deny"`
-	Repair  *repairJSON `json:"repair_state,omitzero"`
+	Version  int64                  `json:"version"`
+	Allow    []string               `json:"allow"`
+	Deny     []string               `json:"deny"`
+	Sections *document.SectionsJSON `json:"sections,omitzero"`
+	Repair   *repairJSON            `json:"repair_state,omitzero"`
 }
 
 type boundsJSON struct {

@@ -59,7 +59,9 @@ func (l *lineJSON) setContent(state *pb.RegisterState) error {
 	}
 	title, body, err := document.DecodeText(content.Text, make([]byte, 0, content.TextBytes))
 	l.Op, l.Title, l.Body, l.Attributes = opPut, new(string(title)), new(string(body)), replaceNil(content.Attributes)
-	l.ContentType = document.GetContentType(content.Text)
+	if l.ContentType = document.GetContentType(content.Text); err == nil {
+		l.Sections, err = document.FormatSectionTexts(content.Text)
+	}
 	return err
 }
 
@@ -69,8 +71,9 @@ func (l *lineJSON) setPermissions(state *pb.RegisterState) {
 		acl, repair := state.Acl.Acl, formatRepair(state.Acl.Repair)
 		if l.Op == "" {
 			l.Op, l.Version, l.Allow, l.Deny, l.Repair = opSetACL, acl.GetVersion(), replaceNil(acl.GetAllow()), replaceNil(acl.GetDeny()), repair
+			l.Sections = document.FormatSectionACLs(acl)
 		} else {
-			l.ACL = &aclJSON{acl.GetVersion(), acl.GetAllow(), acl.GetDeny(), repair}
+			l.ACL = &aclJSON{acl.GetVersion(), acl.GetAllow(), acl.GetDeny(), document.FormatSectionACLs(acl), repair}
 		}
 	}
 	if bounds := state.Bounds; bounds != nil {

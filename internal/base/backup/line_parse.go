@@ -2,7 +2,6 @@ package backup
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/go-json-experiment/json"
 
@@ -65,6 +64,7 @@ func (l *lineJSON) checkFields() error {
 		{"id or bounds", (l.ID != "" || l.Bounds != nil) && !isDocument},
 		{"group or principal", (l.Group != "" || l.Principal != "") && !isMembership},
 		{"title or body", (l.Title != nil || l.Body != nil) && l.Op != opPut},
+		{"sections", l.Sections != nil && l.Op != opPut && l.Op != opSetACL},
 		{"content_type", l.ContentType != document.Undeclared && l.Op != opPut},
 		{"sets", l.Sets != nil && l.Op != opSetSynonyms},
 		{"attributes", l.Attributes != nil && l.Op != opPut && l.Op != opSetAttributes},
@@ -87,7 +87,7 @@ func checkVersion(version int64, hasValue bool) error {
 	return nil
 }
 
-func (l *lineJSON) parseContent(state *pb.RegisterState) error {
+func (l *lineJSON) parseContent(state *pb.RegisterState) (err error) {
 	update := cmp.Or(l.AttributeUpdate, &attributeUpdateJSON{})
 	switch l.Op {
 	case opSetAttributes:
@@ -99,13 +99,9 @@ func (l *lineJSON) parseContent(state *pb.RegisterState) error {
 	}
 	state.Attributes = &pb.AttributesState{Version: update.Version, Attributes: update.Attributes}
 	if l.Op == opPut {
-		title, body := *cmp.Or(l.Title, new("")), *cmp.Or(l.Body, new(""))
-		if textBytes := len(title) + len(body); textBytes > document.MaxTextBytes {
-			return apierror.New(apierror.TooLarge, "the text has %d bytes, the limit is %d", textBytes, document.MaxTextBytes)
-		}
-		state.Content.Content = document.EncodeTypedContent([]byte(title), []byte(body), l.ContentType, l.Attributes)
+		state.Content.Content, err = document.BuildContent([]byte(*cmp.Or(l.Title, new(""))), []byte(*cmp.Or(l.Body, new(""))), l.ContentType, l.Attributes, l.Sections)
 	}
-	return cmp.Or(checkVersion(l.Version, l.Op == opPut), checkVersion(update.Version, len(update.Attributes) > 0))
+	return cmp.Or(err, checkVersion(l.Version, l.Op == opPut), checkVersion(update.Version, len(update.Attributes) > 0))
 }
 
 func (l *lineJSON) parsePermissions(state *pb.RegisterState) error {
@@ -114,26 +110,16 @@ func (l *lineJSON) parsePermissions(state *pb.RegisterState) error {
 	}
 	acl := l.ACL
 	if l.Op == opSetACL {
-		acl = &aclJSON{l.Version, l.Allow, l.Deny, l.Repair}
+		acl = &aclJSON{l.Version, l.Allow, l.Deny, l.Sections, l.Repair}
 	}
 	if acl == nil {
 		return nil
 	}
-	principals := slices.Concat(acl.Allow, acl.Deny)
-	if len(principals) > identifier.MaxACLPrincipals {
-		return apierror.New(apierror.TooLarge, "the ACL has %d principals, the limit is %d", len(principals), identifier.MaxACLPrincipals)
-	}
-	for _, principal := range principals {
-		if err := identifier.ValidatePrincipal("the ACL", principal); err != nil {
-			return err
-		}
-	}
+	value, err := document.BuildACL("acl.", acl.Version, acl.Allow, acl.Deny, acl.Sections)
 	if state.Acl = (&pb.ACLState{Repair: acl.Repair.buildState()}); acl.Version != 0 {
-		slices.Sort(acl.Allow)
-		slices.Sort(acl.Deny)
-		state.Acl.Acl = &pb.ACL{Version: acl.Version, Allow: slices.Compact(acl.Allow), Deny: slices.Compact(acl.Deny)}
+		state.Acl.Acl = value
 	}
-	return checkVersion(acl.Version, len(principals) > 0)
+	return cmp.Or(err, checkVersion(acl.Version, len(value.Allow)+len(value.Deny)+len(value.Sections) > 0))
 }
 
 func (r *repairJSON) buildState() *pb.RepairState {

@@ -42,6 +42,11 @@ func TestParseLineInvertsFormatLine(t *testing.T) {
 		}
 		operations = append(operations, operation)
 	}
+	sectionedACL := &pb.ACLState{Acl: &pb.ACL{Version: 1, Sections: []*pb.SectionACL{{Name: "audit"}, {Name: "notes", Allow: []string{"group:a"}, Deny: []string{"user:b"}}}}}
+	sectioned := document.EncodeTypedContent(nil, []byte("a"), document.HTML, nil, document.Section{Name: "empty"}, document.Section{Name: "notes", Text: []byte("ü\n")})
+	for _, state := range []*pb.RegisterState{{Acl: sectionedACL}, {Acl: sectionedACL, Content: &pb.ContentState{Version: 1, Content: sectioned}, Attributes: &pb.AttributesState{}}} {
+		operations = append(operations, &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_INSTALL, Org: "acme", Id: "t-1", State: state})
+	}
 	for _, operation := range operations {
 		line, err := FormatLine(operation)
 		require.NoError(t, err)
@@ -55,6 +60,7 @@ func TestParseLineInvertsFormatLine(t *testing.T) {
 func TestLinesCoverEveryFieldOfRegisterState(t *testing.T) {
 	for name, fieldCount := range map[string]int{
 		"RegisterState": 7, "ContentState": 3, "AttributesState": 2, "ACLState": 2, "MembershipState": 3, "VersionBounds": 3, "RepairState": 5, "Fence": 3,
+		"ACL": 6, "SectionACL": 3,
 	} {
 		require.Equal(t, fieldCount, pb.File_record_proto.Messages().ByName(protoreflect.Name(name)).Fields().Len(), name)
 	}

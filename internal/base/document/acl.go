@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -16,7 +17,7 @@ func CopyLists(acl *pb.ACL, version int64) *pb.ACL {
 // HaveEqualLists reports whether two ACLs, which may be nil, are equal but for their versions.
 func HaveEqualLists(a, b *pb.ACL) bool {
 	return slices.Equal(a.GetAllow(), b.GetAllow()) && slices.Equal(a.GetDeny(), b.GetDeny()) && bytes.Equal(a.GetListsDigest(), b.GetListsDigest()) &&
-		slices.EqualFunc(a.GetSections(), b.GetSections(), (*pb.SectionACL).EqualVT)
+		(slices.EqualFunc(a.GetSections(), b.GetSections(), (*pb.SectionACL).EqualVT) || fault.IsInjected(fault.IgnoreSectionLists))
 }
 
 // FindSectionACL returns nil if acl, which may be nil, does not list the section with name.

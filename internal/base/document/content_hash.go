@@ -39,6 +39,7 @@ func hashEditJSON(text []byte, omitsText bool) uint64 {
 		Op          string         `json:"op"`
 		Title       string         `json:"title"`
 		Body        string         `json:"body"`
+		Sections    *SectionsJSON  `json:"sections"`
 		ContentType ContentType    `json:"content_type"`
 		Attributes  jsontext.Value `json:"attributes"`
 	}
@@ -51,11 +52,12 @@ func hashEditJSON(text []byte, omitsText bool) uint64 {
 			err = json.Unmarshal(edit.Attributes, &attributes)
 		}
 	}
-	if err != nil {
+	sections, sectionsErr := edit.Sections.GetTexts()
+	if err != nil || sectionsErr != nil {
 		return InvalidContentHash
 	}
 	if omitsText || edit.Op == "set_attributes" {
 		return HashContent(nil, attributes)
 	}
-	return HashContent(DigestText([]byte(edit.Title), []byte(edit.Body), edit.ContentType), attributes)
+	return HashContent(DigestText([]byte(edit.Title), []byte(edit.Body), edit.ContentType, sections...), attributes)
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // MaxSectionCount limits the sections of one text, and those that one ACL lists.
@@ -52,9 +54,36 @@ func appendSections(output []byte, sections []Section) []byte {
 	var table, frames []byte
 	for _, section := range sections {
 		frames = appendFrames(frames[:0], section.Text)
-		table = appendSized(binary.AppendUvarint(appendSized(table, []byte(section.Name)), uint64(len(section.Text))), frames)
+		table = EncodedSection{section.Name, len(section.Text), frames}.appendEntry(table)
 	}
 	return appendSized(output, table)
+}
+
+func (s EncodedSection) appendEntry(table []byte) []byte {
+	return appendSized(binary.AppendUvarint(appendSized(table, []byte(s.Name)), uint64(s.ByteCount)), s.Frames)
+}
+
+// SelectSections returns content, or a copy without a digest that has only the sections in selected. It decompresses nothing.
+func SelectSections(content *pb.Content, selected SectionSet) (*pb.Content, error) {
+	sections, err := ListSections(content.Text)
+	if err != nil || NewSectionRange(len(sections))&^selected == 0 {
+		return content, err
+	}
+	var table []byte
+	reduced := &pb.Content{TextBytes: content.TextBytes, Attributes: content.Attributes}
+	for index, section := range sections {
+		if selected.Contains(index) {
+			table = section.appendEntry(table)
+		} else {
+			reduced.TextBytes -= uint32(section.ByteCount)
+		}
+	}
+	title, _, compressedBody, err := splitText(content.Text)
+	if reduced.Text = append(appendHeader(nil, title, GetContentType(content.Text), table != nil), title...); table != nil {
+		reduced.Text = appendSized(reduced.Text, table)
+	}
+	reduced.Text = append(reduced.Text, compressedBody...)
+	return reduced, err
 }
 
 func appendSized(output, content []byte) []byte {

@@ -31,6 +31,11 @@ func TestOnlyDecodeSectionsReturnsSections(t *testing.T) {
 		decoded, err := document.DecodeSections(content.Text, selected)
 		require.NoError(t, err)
 		require.Equal(t, expected, decoded)
+		reduced, err := document.SelectSections(content, selected)
+		require.NoError(t, err)
+		reencoded := document.EncodeTypedContent(title, body, document.HTML, nil, expected...)
+		require.Equal(t, reencoded.Text, reduced.Text)
+		require.Equal(t, reencoded.TextBytes, reduced.TextBytes)
 	}
 }
 

@@ -71,12 +71,9 @@ func EncodeContent(title, body, attributes []byte) *pb.Content {
 //
 // sections must be sorted by name, and number at most MaxSectionCount.
 func EncodeTypedContent(title, body []byte, contentType ContentType, attributes []byte, sections ...Section) *pb.Content {
-	textBytes := len(title) + len(body)
-	for _, section := range sections {
-		textBytes += len(section.Text)
-	}
+	textBytes := measureText(title, body, sections)
 	text := make([]byte, 0, binary.MaxVarintLen32+(len(title)+textBytes)/2+32)
-	if text = append(appendHeader(text, title, contentType, sections), title...); len(sections) > 0 {
+	if text = append(appendHeader(text, title, contentType, len(sections) > 0), title...); len(sections) > 0 {
 		text = appendSections(text, sections)
 	}
 	return &pb.Content{
@@ -85,6 +82,14 @@ func EncodeTypedContent(title, body []byte, contentType ContentType, attributes 
 		TextDigest: DigestText(title, body, contentType, sections...),
 		Attributes: attributes,
 	}
+}
+
+func measureText(title, body []byte, sections []Section) int {
+	textBytes := len(title) + len(body)
+	for _, section := range sections {
+		textBytes += len(section.Text)
+	}
+	return textBytes
 }
 
 // appendFrames compresses body, which has no frames if it is empty.
@@ -104,9 +109,9 @@ func appendFrames(text, body []byte) []byte {
 	return text
 }
 
-func appendHeader(output, title []byte, contentType ContentType, sections []Section) []byte {
+func appendHeader(output, title []byte, contentType ContentType, hasSections bool) []byte {
 	header := uint64(contentType)<<contentTypeShift | uint64(len(title))
-	if len(sections) > 0 {
+	if hasSections {
 		header |= sectionsFlag
 	}
 	return binary.AppendUvarint(output, header)
@@ -121,7 +126,7 @@ func GetContentType(text []byte) ContentType {
 // DigestText returns pb.Content.TextDigest.
 func DigestText(title, body []byte, contentType ContentType, sections ...Section) []byte {
 	digest := sha256.New()
-	digest.Write(appendHeader(make([]byte, 0, binary.MaxVarintLen32), title, contentType, sections))
+	digest.Write(appendHeader(make([]byte, 0, binary.MaxVarintLen32), title, contentType, len(sections) > 0))
 	digest.Write(title)
 	for index, section := range sections {
 		prefix := appendSized([]byte{byte(len(sections) - index)}, []byte(section.Name))

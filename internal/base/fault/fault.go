@@ -43,6 +43,12 @@ const (
 	IgnoreCatalogACLs Bug = "ignore-catalog-acls"
 )
 
+// Defects that the model of package simulation must detect.
+const (
+	IgnoreSectionLists       Bug = "ignore-section-lists"
+	ReturnUnreadableSections Bug = "return-unreadable-sections"
+)
+
 // StallSplits ends every split before the map has it, as the death of the controller would.
 const StallSplits Bug = "stall-splits"
 

@@ -124,6 +124,7 @@ func (s *csvSource) readRecord() (record, error) {
 		return record{}, newLineError(next.lineNumber, fmt.Errorf("the file has changed since its validation: %w", err))
 	}
 	result := record{lineNumber: next.lineNumber, text: next.text, hasNoReaders: put.ACL != nil && len(put.ACL.Allow) == 0}
+	result.hasUnreadableSection = put.ACL != nil && hasUnreadableSection(put.Sections.Texts, put.ACL.Sections)
 	result.recordKey = newRecordKey(put.Op, put.Org, put.ID, put.Version, put.ACL != nil)
 	result.line, err = json.Marshal(put, json.Deterministic(true))
 	return result, err

@@ -45,9 +45,10 @@ type attributeColumn struct {
 type rowLayout struct {
 	options   *SourceOptions
 	delimiter rune
-	// indexesByField has several indexes only for a list and the body.
+	// indexesByField has several indexes only for a list, the body and a section.
 	indexesByField map[string][]int
 	attributes     []attributeColumn
+	sectionNames   []string
 	// unnamedIndexes are the columns with an empty name, whose cells must be empty too.
 	unnamedIndexes []int
 	// columnCount excludes unnamed columns at the end.
@@ -72,7 +73,7 @@ func (o *SourceOptions) isIDColumn(name string) bool {
 }
 
 func isFieldColumn(field string) bool {
-	return slices.Contains(fieldColumns, field) || strings.HasPrefix(field, attributePrefix)
+	return slices.Contains(fieldColumns, field) || strings.HasPrefix(field, attributePrefix) || strings.HasPrefix(field, sectionPrefix)
 }
 
 // areMostlyColumnNames reports whether the distinct fields that cells name outnumber the non-blank cells that name none.
@@ -117,8 +118,14 @@ func newRowLayout(header []string, delimiter rune, options *SourceOptions) (*row
 			if !canRepeat {
 				layout.attributes = append(layout.attributes, column)
 			}
+		case strings.HasPrefix(field, sectionPrefix):
+			var err error
+			if field, err = layout.addSectionColumn(name); err != nil {
+				return nil, err
+			}
+			canRepeat = true
 		case !slices.Contains(fieldColumns, field):
-			return nil, fmt.Errorf("column %.80q is unknown; pass --column %.80q to ignore it, or map it likewise to attributes.NAME or one of %s",
+			return nil, fmt.Errorf("column %.80q is unknown; pass --column %.80q to ignore it, or map it likewise to attributes.NAME, sections.NAME or one of %s",
 				name, strings.TrimSpace(original)+"="+ignoredColumn, strings.Join(fieldColumns, ", "))
 		}
 		previous := layout.indexesByField[field]
@@ -145,11 +152,11 @@ func (l *rowLayout) getTrimmedCell(cells []string, field string) string {
 	return strings.TrimSpace(l.getCell(cells, field))
 }
 
-// joinBodyCells makes a paragraph of each body cell that is not blank, if there are several such columns.
-func (l *rowLayout) joinBodyCells(cells []string) string {
-	indexes := l.indexesByField[columnBody]
+// joinTextCells makes a paragraph of each cell of field that is not blank, if there are several such columns.
+func (l *rowLayout) joinTextCells(cells []string, field string) string {
+	indexes := l.indexesByField[field]
 	if len(indexes) <= 1 {
-		return l.getCell(cells, columnBody)
+		return l.getCell(cells, field)
 	}
 	var paragraphs []string
 	for _, index := range indexes {
@@ -186,7 +193,7 @@ func (l *rowLayout) parseRow(next row) (*client.Operation, error) {
 	if err := l.checkShape(cells); err != nil {
 		return nil, err
 	}
-	put := &client.Operation{Op: client.OpPut, ID: l.getTrimmedCell(cells, columnID), Title: l.getCell(cells, columnTitle), Body: l.joinBodyCells(cells)}
+	put := &client.Operation{Op: client.OpPut, ID: l.getTrimmedCell(cells, columnID), Title: l.getCell(cells, columnTitle), Body: l.joinTextCells(cells, columnBody)}
 	put.ContentType = l.getTrimmedCell(cells, columnContentType)
 	for _, field := range []string{columnID, columnOrg} {
 		if err := checkIdentifier(l.getTrimmedCell(cells, field)); err != nil {
@@ -201,11 +208,13 @@ func (l *rowLayout) parseRow(next row) (*client.Operation, error) {
 	var orgErr, versionErr, aclErr, attributesErr error
 	put.Org, orgErr = l.options.resolveOrg(l.getTrimmedCell(cells, columnOrg))
 	put.Version, versionErr = l.parseVersion(cells, columnVersion, l.options.Version)
-	put.ACL, aclErr = l.parseACL(cells, put.Version)
+	texts, sectionACLs, sectionsErr := l.parseSections(cells)
+	put.Sections.Texts = texts
+	put.ACL, aclErr = l.parseACL(cells, put.Version, sectionACLs)
 	if put.Attributes, attributesErr = l.parseAttributes(next); len(put.Attributes) == 0 {
 		put.Attributes = nil
 	}
-	return put, cmp.Or(orgErr, identifier.Validate(columnOrg, put.Org), identifier.Validate(columnID, put.ID), versionErr, aclErr, attributesErr)
+	return put, cmp.Or(orgErr, identifier.Validate(columnOrg, put.Org), identifier.Validate(columnID, put.ID), versionErr, aclErr, sectionsErr, attributesErr)
 }
 
 func (l *rowLayout) parseVersion(cells []string, field string, defaultVersion int64) (int64, error) {
@@ -222,16 +231,17 @@ func (l *rowLayout) parseVersion(cells []string, field string, defaultVersion in
 
 // parseACL returns nil if neither the file nor the options say who may read the document. An empty
 // allow cell means nobody.
-func (l *rowLayout) parseACL(cells []string, contentVersion int64) (*client.ACL, error) {
+func (l *rowLayout) parseACL(cells []string, contentVersion int64, sections map[string]client.SectionACL) (*client.ACL, error) {
 	version, versionErr := l.parseVersion(cells, columnACLVersion, contentVersion)
 	allow, allowErr := l.joinLists(cells, columnAllow, parsePrincipals)
 	deny, denyErr := l.joinLists(cells, columnDeny, parsePrincipals)
 	if _, hasAllow := l.indexesByField[columnAllow]; !hasAllow {
-		if allow = l.options.Allow; len(allow)+len(deny) == 0 {
+		if allow = l.options.Allow; len(allow)+len(deny)+len(sections) == 0 {
 			return nil, cmp.Or(versionErr, denyErr)
 		}
 	}
-	return &client.ACL{Version: version, Allow: allow, Deny: deny}, cmp.Or(versionErr, allowErr, denyErr)
+	sections, sectionsErr := l.options.completeSectionACLs(sections)
+	return &client.ACL{Version: version, Allow: allow, Deny: deny, Sections: sections}, cmp.Or(versionErr, allowErr, denyErr, sectionsErr)
 }
 
 // joinLists concatenates the lists in all columns of field.

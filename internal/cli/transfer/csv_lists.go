@@ -32,7 +32,7 @@ func isPrincipalList(cell string) bool {
 func parsePrincipals(field, cell string) ([]string, error) {
 	principals, err := parseList(field, cell)
 	checkPrincipal := CheckPrincipal
-	if field == columnDeny {
+	if strings.HasSuffix(field, columnDeny) {
 		checkPrincipal = checkDeniedPrincipal
 	}
 	for _, principal := range principals {

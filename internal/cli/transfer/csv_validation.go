@@ -72,7 +72,13 @@ func (t *csvTable) validateRow(next row) error {
 	if t.layout.hasACLColumn() || len(t.layout.options.Allow) == 0 || t.layout.options.PrincipalsAsText {
 		return nil
 	}
-	if index := slices.IndexFunc(next.cells, isPrincipalList); index >= 0 {
+	cells := slices.Clone(next.cells)
+	for _, name := range t.layout.sectionNames {
+		for _, index := range slices.Concat(t.layout.indexesByField[sectionPrefix+name+"."+columnAllow], t.layout.indexesByField[sectionPrefix+name+"."+columnDeny]) {
+			cells[index] = ""
+		}
+	}
+	if index := slices.IndexFunc(cells, isPrincipalList); index >= 0 {
 		name := strings.TrimSpace(t.header.names[index])
 		return fmt.Errorf("column %.80q has the principals %.80q, which --allow would override; pass --column %.80q if they are the readers, "+
 			"each file as its own argument if this is a concatenation, or else --principals-as-text", name, next.cells[index], name+"="+columnAllow)
@@ -82,11 +88,21 @@ func (t *csvTable) validateRow(next row) error {
 
 // checkPutLimits refuses a put that a router would refuse whatever the cluster holds.
 func checkPutLimits(put *client.Operation) error {
-	if byteCount := len(put.Title) + len(put.Body); byteCount > document.MaxTextBytes {
-		return fmt.Errorf("title and body have %d bytes together, the limit is %d", byteCount, document.MaxTextBytes)
+	parts, byteCount := "title and body", len(put.Title)+len(put.Body)
+	for _, text := range put.Sections.Texts {
+		parts, byteCount = "title, body and sections", byteCount+len(text)
 	}
-	if put.ACL != nil && len(put.ACL.Allow)+len(put.ACL.Deny) > identifier.MaxACLPrincipals {
-		return fmt.Errorf("allow and deny have %d principals together, the limit is %d", len(put.ACL.Allow)+len(put.ACL.Deny), identifier.MaxACLPrincipals)
+	if byteCount > document.MaxTextBytes {
+		return fmt.Errorf("%s have %d bytes together, the limit is %d", parts, byteCount, document.MaxTextBytes)
+	}
+	if put.ACL != nil {
+		principalCount := len(put.ACL.Allow) + len(put.ACL.Deny)
+		for _, lists := range put.ACL.Sections {
+			principalCount += len(lists.Allow) + len(lists.Deny)
+		}
+		if principalCount > identifier.MaxACLPrincipals {
+			return fmt.Errorf("allow and deny have %d principals together, the limit is %d", principalCount, identifier.MaxACLPrincipals)
+		}
 	}
 	if put.ContentType != "" {
 		if err := new(document.ContentType).UnmarshalText([]byte(put.ContentType)); err != nil {

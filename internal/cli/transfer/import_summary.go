@@ -31,6 +31,8 @@ type ImportSummary struct {
 	NoACLCount int64 `json:"no_acl_count"`
 	// NoReadersCount counts the plain documents whose empty allow list took effect.
 	NoReadersCount int64 `json:"no_readers_count"`
+	// UnreadableSectionCount counts the other documents whose ACL took effect, and allows nobody one of their sections.
+	UnreadableSectionCount int64 `json:"unreadable_section_count,omitzero"`
 	// ResumedCount is the number of records that were skipped because of the checkpoint.
 	ResumedCount int64 `json:"resumed_count"`
 	// HitPathCounts counts the written hits of OpenSearch that have a value at each path.
@@ -80,6 +82,8 @@ func (s *ImportSummary) countWrittenRecord(written *record) {
 		s.NoACLCount++
 	case written.hasNoReaders:
 		s.NoReadersCount++
+	case written.hasUnreadableSection:
+		s.UnreadableSectionCount++
 	}
 }
 
@@ -95,6 +99,7 @@ func (s *ImportSummary) addWrittenCounts(other ImportSummary) {
 	}
 	s.NoACLCount += other.NoACLCount
 	s.NoReadersCount += other.NoReadersCount
+	s.UnreadableSectionCount += other.UnreadableSectionCount
 	for path, count := range other.HitPathCounts {
 		s.countHitPath(path, count)
 	}

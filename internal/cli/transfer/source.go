@@ -40,6 +40,8 @@ type SourceOptions struct {
 	Version int64
 	// Allow is the allow list of plain documents that have no ACL.
 	Allow []string
+	// SectionAllow has the allow list of each section for the plain documents that state none for it.
+	SectionAllow map[string][]string
 	// Delimiter separates CSV fields. If it is 0, the header determines it.
 	Delimiter rune
 	// Unquoted reads the quotes of a delimited file as ordinary characters.

@@ -165,7 +165,7 @@ func TestUserWithManyGroupsIsResolvedOnlyInASlot(t *testing.T) {
 			request := &pb.GetDocumentRequest{Org: splitOrg, Id: "0", User: user}
 			read, err := r.readDocument(request)
 			require.NoError(t, err)
-			_, err = n.isVisible(canceled, request, &read)
+			_, _, err = n.checkAccess(canceled, request, &read)
 			require.Equal(t, isRefused, apierror.HasCode(err, apierror.Overloaded), "read of %s: %v", user, err)
 		}
 	}))

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -31,7 +33,8 @@ func (s *readService) answerDocumentRead(ctx context.Context, r *replica, reques
 	}
 	response := &pb.GetDocumentResponse{WriteTimestamp: uint64(found.GetLastTimestamp()), AclTimestamp: found.AclTimestamp}
 	// A refusal for its size would reveal a document that the user cannot read.
-	if isVisible, err := s.isVisible(ctx, request, &found); err != nil || !isVisible {
+	isVisible, sections, err := s.checkAccess(ctx, request, &found)
+	if err != nil || !isVisible {
 		if err == nil && request.ReturnsUnreadableAcl && s.reserveReply(ctx, request.Org, found.GetACLBytes()) == nil {
 			response.UnreadableAcl, err = s.store.ReadACL(found.Document)
 		}
@@ -40,8 +43,13 @@ func (s *readService) answerDocumentRead(ctx context.Context, r *replica, reques
 	if err := s.reserveReply(ctx, request.Org, found.GetPutBytes()); err != nil {
 		return nil, err
 	}
-	response.Document, err = s.store.BuildPut(found.Document)
+	if response.Document, err = s.store.BuildPut(found.Document); err != nil {
+		return nil, err
+	}
 	response.Document.Version, response.Document.Content.Attributes = found.GetVisibleVersion(), found.GetVisibleAttributes()
+	if !fault.IsInjected(fault.ReturnUnreadableSections) {
+		response.Document.Content, err = document.SelectSections(response.Document.Content, sections)
+	}
 	return response, err
 }
 
@@ -56,8 +64,9 @@ func (s *readService) reserveReply(ctx context.Context, org string, byteCount in
 type documentRead struct {
 	store.Document
 	// view is nil unless the catalog has the document.
-	view  *catalog.View
-	entry catalog.Document
+	view    *catalog.View
+	ordinal catalog.Ordinal
+	entry   catalog.Document
 }
 
 func (r *replica) readDocument(request *pb.GetDocumentRequest) (read documentRead, err error) {
@@ -75,7 +84,7 @@ func (r *replica) readDocument(request *pb.GetDocumentRequest) (read documentRea
 	}
 	org := current.catalog.GetOrg(request.Org)
 	if ordinal, _, found := org.FindDocument(read.Key.DocumentHash, keyspace.Timestamp(read.TextTimestamp)); found {
-		read.view = org.GetView()
+		read.view, read.ordinal = org.GetView(), ordinal
 		read.entry = read.view.GetDocument(ordinal)
 	}
 	if request.User != "" && request.Principals == nil {
@@ -84,20 +93,21 @@ func (r *replica) readDocument(request *pb.GetDocumentRequest) (read documentRea
 	return read, err
 }
 
-// isVisible uses request.Principals if they are given, and otherwise the memberships of the home partition.
-func (s *readService) isVisible(ctx context.Context, request *pb.GetDocumentRequest, read *documentRead) (isVisible bool, err error) {
+// checkAccess uses request.Principals if they are given, and otherwise the memberships of the home partition.
+func (s *readService) checkAccess(ctx context.Context, request *pb.GetDocumentRequest, read *documentRead) (isVisible bool, sections document.SectionSet, err error) {
+	checkSubject := func(subject *catalog.Subject) {
+		isVisible, sections = subject.CanRead(&read.entry), read.view.GetReadableSections(read.ordinal, subject)
+	}
 	switch {
 	case request.User == "" && request.Principals == nil:
-		return true, nil
+		return true, document.AllSections, nil
 	case read.view == nil:
-		return false, nil
 	case request.Principals != nil:
-		return read.view.NewSubject(request.Principals).CanRead(&read.entry), nil
+		checkSubject(read.view.NewSubject(request.Principals))
+	default:
+		err = s.readLimiter.RunResolution(ctx, read.view, request.Org, request.User, func() { checkSubject(read.view.ResolveUser(request.User)) })
 	}
-	err = s.readLimiter.RunResolution(ctx, read.view, request.Org, request.User, func() {
-		isVisible = read.view.ResolveUser(request.User).CanRead(&read.entry)
-	})
-	return isVisible, err
+	return isVisible, sections, err
 }
 
 // ResolveUser implements pb.DataServer.

@@ -147,7 +147,7 @@ func findWrongScoringView(t *testing.T, seed uint64) error {
 			request := &pb.GetDocumentRequest{Org: splitOrg, Id: id, User: "u"}
 			read, err := replicas[0].readDocument(request)
 			require.NoError(t, err)
-			isVisible, err := nodes[0].isVisible(t.Context(), request, &read)
+			isVisible, _, err := nodes[0].checkAccess(t.Context(), request, &read)
 			if require.NoError(t, err); isVisible {
 				expectedIDs = append(expectedIDs, id)
 			}

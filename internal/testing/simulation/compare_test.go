@@ -84,7 +84,7 @@ func (c *cluster) compareDocument(org string, model orgModel, id, user string) e
 	})
 	var actual value
 	if err == nil {
-		actual = getLineValue(client.Operation{Version: document.Version, Title: document.Title, Attributes: document.Attributes})
+		actual = getLineValue(client.Operation{Version: document.Version, Title: document.Title, Sections: client.OperationSections{Texts: document.Sections}, Attributes: document.Attributes})
 	} else if !client.HasCode(err, client.CodeNotFound) {
 		return err
 	}
@@ -95,7 +95,8 @@ func (c *cluster) compareDocument(org string, model orgModel, id, user string) e
 func (c *cluster) compareSearch(org string, model orgModel, user, word string) error {
 	expected, subject := map[string]value{}, fmt.Sprintf("the answer to %q for user %s", word, user)
 	for _, id := range documentIDs {
-		if document := model.readDocument(id, user); strings.Contains(document.title, word) {
+		if document := model.readDocument(id, user); strings.Contains(fmt.Sprint(document.title, document.sections), word) {
+			clear(document.sections[:])
 			expected[id] = document
 		}
 	}

@@ -9,8 +9,9 @@ import (
 
 // Every organization has the same few registers, so that writes collide.
 var (
-	documentIDs = []string{"d1", "d2", "d3"}
-	users       = []string{"ann", "bob"}
+	documentIDs  = []string{"d1", "d2", "d3"}
+	users        = []string{"ann", "bob"}
+	sectionNames = [...]string{"audit", "notes"}
 	// memberships lists the members of a group before the groups that contain it.
 	memberships = []client.Register{
 		{Kind: client.RegisterMembership, Group: "agents", Principal: "user:ann"},
@@ -47,15 +48,25 @@ func getRegisterName(line client.Operation) client.Register {
 
 func getLineValue(line client.Operation) value {
 	status, _ := line.Attributes["status"].(string)
-	return value{
+	joinLists := func(allow, deny []string) lists { return lists{strings.Join(allow, " "), strings.Join(deny, " ")} }
+	written := value{
 		version: line.Version, isPresent: line.Op != client.OpDelete && line.Op != client.OpRemoveMember,
-		title: line.Title, status: status, allow: strings.Join(line.Allow, " "), deny: strings.Join(line.Deny, " "),
+		title: line.Title, status: status, lists: joinLists(line.Allow, line.Deny),
+	}
+	for index, name := range sectionNames {
+		written.sections[index], written.sectionLists[index] = line.Sections.Texts[name], joinLists(line.Sections.ACLs[name].Allow, line.Sections.ACLs[name].Deny)
+	}
+	return written
+}
+
+// buildACLLine returns the set_acl that writes acl.
+func buildACLLine(org, id string, acl *client.ACL) client.Operation {
+	return client.Operation{
+		Op: client.OpSetACL, Org: org, ID: id, Version: acl.Version, Epoch: acl.Epoch, Allow: acl.Allow, Deny: acl.Deny, Sections: client.OperationSections{ACLs: acl.Sections},
 	}
 }
 
-func getACLValue(acl *client.ACL) value {
-	return getLineValue(client.Operation{Version: acl.Version, Allow: acl.Allow, Deny: acl.Deny})
-}
+func getACLValue(acl *client.ACL) value { return getLineValue(buildACLLine("", "", acl)) }
 
 // orgModel is the state of one organization. It is nil after an erasure.
 type orgModel map[client.Register]*registerModel
@@ -100,12 +111,18 @@ func (m orgModel) readDocument(id, user string) value {
 	matchesList := func(list string, isDeny bool) bool {
 		return slices.ContainsFunc(m.listPrincipals(user, isDeny), func(held string) bool { return slices.Contains(strings.Fields(list), held) })
 	}
-	isAllowed := !content.isAwaiting() && !acl.isClosed() && matchesList(acl.allow, false) && !matchesList(acl.deny, true)
+	passesLists := func(l lists) bool { return matchesList(l.allow, false) && !matchesList(l.deny, true) }
+	isAllowed := !content.isAwaiting() && !acl.isClosed() && passesLists(acl.lists)
 	if !content.isPresent || content.isClosed() || user != "" && !isAllowed {
 		return value{}
 	}
 	document := content.getAttributes()
 	document.title = content.title
+	for index, text := range content.sections {
+		if user == "" || passesLists(acl.sectionLists[index]) {
+			document.sections[index] = text
+		}
+	}
 	return document
 }
 
@@ -180,9 +197,6 @@ func (m orgModel) getPermission(line client.Operation) (*registerModel, value) {
 }
 
 func (m orgModel) mayRevoke(line client.Operation) bool {
-	hasOther := func(list, others string) bool {
-		return slices.ContainsFunc(strings.Fields(list), func(principal string) bool { return !slices.Contains(strings.Fields(others), principal) })
-	}
 	switch register, incoming := m.getPermission(line); {
 	case register == nil:
 		return false
@@ -191,8 +205,7 @@ func (m orgModel) mayRevoke(line client.Operation) bool {
 	default:
 		// The line of a put is here only if its edit was refused.
 		awaitsOtherLists := (line.ACL != nil || line.AwaitedVersion != 0) && !register.hasEqualLists(incoming)
-		return incoming.version > register.version &&
-			(register.isClosed() || awaitsOtherLists || register.allow != "" && (hasOther(register.allow, incoming.allow) || hasOther(incoming.deny, register.deny)))
+		return incoming.version > register.version && (register.isClosed() || awaitsOtherLists || register.losesReaders(incoming))
 	}
 }
 

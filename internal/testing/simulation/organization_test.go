@@ -32,8 +32,10 @@ type organization struct {
 
 func newOrganization(seed uint64, index int) *organization {
 	name, random := fmt.Sprint("org", index), rand.New(rand.NewPCG(seed, uint64(index)))
+	// Every other organization has sections.
+	sectionRandom := []*rand.Rand{rand.New(rand.NewPCG(^seed, uint64(index))), nil}[index%2]
 	return &organization{
-		name: name, random: random, source: newSourceSystem(name, random), model: newOrgModel(), backupModel: newOrgModel(), eventCounts: map[string]int{},
+		name: name, random: random, source: newSourceSystem(name, random, sectionRandom), model: newOrgModel(), backupModel: newOrgModel(), eventCounts: map[string]int{},
 	}
 }
 
@@ -56,7 +58,7 @@ func convertToItem(result *client.WriteResult, err error) client.BulkItem {
 // sendLines makes one attempt through router, and checks its outcome.
 func (o *organization) sendLines(c *cluster, router *client.Client, lines []client.Operation) (items []client.BulkItem, err error) {
 	if line := lines[0]; len(lines) == 1 && line.Op == client.OpPut {
-		document := client.Document{Version: line.Version, Title: line.Title, Attributes: line.Attributes, ACL: line.ACL, Epoch: line.Epoch}
+		document := client.Document{Version: line.Version, Title: line.Title, Sections: line.Sections.Texts, Attributes: line.Attributes, ACL: line.ACL, Epoch: line.Epoch}
 		items = append(items, convertToItem(router.PutDocument(c.ctx, o.name, line.ID, document)))
 	} else if response, err := router.WriteBulk(c.ctx, lines); err != nil {
 		items = slices.Repeat([]client.BulkItem{convertToItem(nil, err)}, len(lines))

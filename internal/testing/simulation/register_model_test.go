@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/genswitch/genswitch/client"
 )
@@ -17,11 +18,34 @@ type value struct {
 	isPresent bool
 	// A document has a title and one attribute.
 	title, status string
-	// These are sorted principals, separated by spaces.
-	allow, deny string
+	// sections and sectionLists have the zero value for each of sectionNames that is absent.
+	sections [len(sectionNames)]string
+	lists
+	sectionLists [len(sectionNames)]lists
 }
 
-func (v value) hasEqualLists(other value) bool { return v.allow == other.allow && v.deny == other.deny }
+// lists has sorted principals, separated by spaces.
+type lists struct{ allow, deny string }
+
+func (v value) hasEqualLists(other value) bool {
+	return v.lists == other.lists && v.sectionLists == other.sectionLists
+}
+
+// isNarrowedBy reports whether incoming may take a reader from l.
+func (l lists) isNarrowedBy(incoming lists) bool {
+	hasOther := func(list, others string) bool {
+		return slices.ContainsFunc(strings.Fields(list), func(principal string) bool { return !slices.Contains(strings.Fields(others), principal) })
+	}
+	return l.allow != "" && (hasOther(l.allow, incoming.allow) || hasOther(incoming.deny, l.deny))
+}
+
+func (v value) losesReaders(incoming value) bool {
+	isNarrowed := v.isNarrowedBy(incoming.lists)
+	for index, section := range v.sectionLists {
+		isNarrowed = isNarrowed || v.allow != "" && section.isNarrowedBy(incoming.sectionLists[index])
+	}
+	return isNarrowed
+}
 
 func compareValues(stored, incoming value) string {
 	switch {

@@ -92,7 +92,7 @@ func (m orgModel) checkRequest(lines []client.Operation, items []client.BulkItem
 			return errAmbiguousState // The edit may have been refused, and so awaited, before the earlier line failed.
 		case expected.result != "" && line.ACL != nil && (r.hasFailedEdit[line.ID] || !item.Closed):
 			// Unless the edit was refused before the earlier line failed, only a narrower ACL closes its register.
-			m.withholdLine(client.Operation{Op: client.OpSetACL, ID: line.ID, Version: line.ACL.Version, Allow: line.ACL.Allow, Deny: line.ACL.Deny, Epoch: line.ACL.Epoch})
+			m.withholdLine(buildACLLine(line.Org, line.ID, line.ACL))
 		case expected.result != "":
 			m.withholdLine(line)
 		case isRefusedEdit(line, item):

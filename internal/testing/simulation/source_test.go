@@ -10,7 +10,7 @@ import (
 
 const mistakenVersion = 1767225600000
 
-// Each title has "ticket" and one of topics.
+// Each title has "ticket" and one of topics, and so does each section, without "ticket".
 var topics = []string{"printer", "refund"}
 
 func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
@@ -21,14 +21,16 @@ func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
 type sourceSystem struct {
 	org    string
 	random *rand.Rand
+	// sectionRandom draws the sections, so that they change no other choice. It is nil for a source without any.
+	sectionRandom *rand.Rand
 	// state has correctLines, applied once and in order.
 	state                      orgModel
 	correctLines, mistakeLines []client.Operation
 	delayedLines               []client.Operation
 }
 
-func newSourceSystem(org string, random *rand.Rand) *sourceSystem {
-	s := &sourceSystem{org: org, random: random, state: newOrgModel()}
+func newSourceSystem(org string, random, sectionRandom *rand.Rand) *sourceSystem {
+	s := &sourceSystem{org: org, random: random, sectionRandom: sectionRandom, state: newOrgModel()}
 	for _, name := range listRegisterNames() {
 		s.changeRegister(name)
 	}
@@ -40,7 +42,23 @@ func (s *sourceSystem) drawACL(version int64) *client.ACL {
 		Version: version,
 		Allow:   drawElement(s.random, [][]string{nil, {"everyone"}, {"everyone"}, {"group:staff"}, {"group:agents", "user:bob"}, {"user:ann"}}...),
 		Deny:    drawElement(s.random, [][]string{nil, nil, nil, {"group:agents"}, {"group:staff"}}...),
+		Sections: drawSections(s.sectionRandom, func() client.SectionACL {
+			return client.SectionACL{
+				Allow: drawElement(s.sectionRandom, [][]string{{"everyone"}, {"group:staff"}, {"group:agents"}, {"user:bob"}}...),
+				Deny:  drawElement(s.sectionRandom, [][]string{nil, nil, {"group:agents"}}...),
+			}
+		}),
 	}
+}
+
+func drawSections[Value any](random *rand.Rand, drawValue func() Value) map[string]Value {
+	sections := map[string]Value{}
+	for _, name := range sectionNames {
+		if random != nil && random.IntN(3) > 0 {
+			sections[name] = drawValue()
+		}
+	}
+	return sections
 }
 
 // drawLine returns a write of the register name. getVersion maps the current version of a register to that of the write.
@@ -52,7 +70,7 @@ func (s *sourceSystem) drawLine(name client.Register, getVersion func(current in
 		line.Op = drawElement(s.random, client.OpAddMember, client.OpRemoveMember)
 	case name.Kind == client.RegisterACL:
 		acl := s.drawACL(line.Version)
-		line.Op, line.Allow, line.Deny = client.OpSetACL, acl.Allow, acl.Deny
+		line = buildACLLine(s.org, name.ID, acl)
 		line.AwaitedVersion = drawElement(s.random, 0, s.state[getContentName(name.ID)].version)
 	case choice == 0:
 		line.Op = client.OpDelete
@@ -60,6 +78,9 @@ func (s *sourceSystem) drawLine(name client.Register, getVersion func(current in
 		line.Op, line.Attributes = client.OpSetAttributes, attributes
 	default:
 		line.Op, line.Attributes, line.Title = client.OpPut, attributes, fmt.Sprintf("ticket %s %d", drawElement(s.random, topics...), s.random.IntN(1000))
+		line.Sections.Texts = drawSections(s.sectionRandom, func() string {
+			return fmt.Sprint(drawElement(s.sectionRandom, topics...), " ", s.sectionRandom.IntN(1000))
+		})
 		if choice >= 7 {
 			line.ACL = s.drawACL(getVersion(s.state[getACLName(name.ID)].version))
 		}
@@ -123,7 +144,7 @@ func (s *sourceSystem) readRegister(name client.Register) (current client.Operat
 			current = line
 			current.ACL = nil
 		default:
-			current = client.Operation{Op: client.OpSetACL, Org: s.org, ID: line.ID, Version: line.ACL.Version, Allow: line.ACL.Allow, Deny: line.ACL.Deny}
+			current = buildACLLine(s.org, line.ID, line.ACL)
 		}
 	}
 	return current

@@ -157,8 +157,9 @@ func (h *flatHit) formatNames() []byte {
 }
 
 func (h *flatHit) buildFields() (map[string]any, error) {
-	fields, attributes, texts := map[string]any{}, map[string]any{}, map[string][]string{}
+	fields, attributes, texts := map[string]any{}, map[string]any{}, map[listName][]string{}
 	for _, next := range h.mapping.rules {
+		name := listName{next.section, next.field}
 		switch values := h.values[next.expression]; next.field {
 		case fieldIgnored:
 		case fieldID, fieldOrg, fieldVersion:
@@ -172,15 +173,15 @@ func (h *flatHit) buildFields() (map[string]any, error) {
 			} else if len(values) == 1 {
 				attributes[next.argument] = values[0]
 			}
-		case fieldTitle, fieldBody:
-			list := texts[next.field]
+		case fieldTitle, fieldBody, fieldSections:
+			list := texts[name]
 			for _, value := range values {
 				list = append(list, formatText(value))
 			}
-			texts[next.field] = list
+			texts[name] = list
 		default:
 			// The entry exists even without a value, so a mapped allow list is then empty, and not absent.
-			list, isListed := texts[next.field], map[string]bool{}
+			list, isListed := texts[name], map[string]bool{}
 			for _, value := range values {
 				principal, err := formatPrincipal(next.expression, value)
 				if err != nil {
@@ -191,18 +192,36 @@ func (h *flatHit) buildFields() (map[string]any, error) {
 					list, isListed[principal] = append(list, next.argument+principal), true
 				}
 			}
-			texts[next.field] = list
+			texts[name] = list
 		}
 	}
-	for field, list := range texts {
-		if fields[field] = list; field == fieldTitle || field == fieldBody {
-			fields[field] = strings.Join(list, "\n\n")
-		}
-	}
-	if len(attributes) > 0 {
+	if addLists(fields, texts); len(attributes) > 0 {
 		fields[fieldAttributes] = attributes
 	}
 	return fields, nil
+}
+
+// listName is a field of paragraphs or of principals. section is empty for one of the document itself.
+type listName struct{ section, field string }
+
+// addLists omits the text of a section without values.
+func addLists(fields map[string]any, lists map[listName][]string) {
+	sections, sectionACLs := map[string]string{}, map[string]map[string][]string{}
+	for name, list := range lists {
+		switch {
+		case name.field == fieldTitle || name.field == fieldBody:
+			fields[name.field] = strings.Join(list, "\n\n")
+		case name.section == "":
+			fields[name.field] = list
+		case name.field != fieldSections:
+			if sectionACLs[name.section] == nil {
+				sectionACLs[name.section] = map[string][]string{}
+			}
+			sectionACLs[name.section][name.field], fields["section_acls"] = list, sectionACLs
+		case len(list) > 0:
+			sections[name.section], fields[fieldSections] = strings.Join(list, "\n\n"), sections
+		}
+	}
 }
 
 // expandNumber returns a scientificNumber without its exponent, and any other value unchanged.

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/genswitch/genswitch/internal/base/document"
 )
 
 // The fields of a document.
@@ -18,6 +20,7 @@ const (
 	fieldAllow      = "allow"
 	fieldDeny       = "deny"
 	fieldAttributes = "attributes"
+	fieldSections   = "sections"
 	fieldIgnored    = "-"
 )
 
@@ -28,6 +31,8 @@ type rule struct {
 	selectors               []selector
 	// argument is an attribute's name, or the prefix of each principal.
 	argument string
+	// section, if set, names the section whose text or list field is.
+	section string
 }
 
 // Mapping says which values of a hit form a document. It is immutable.
@@ -49,8 +54,8 @@ func ParseMapping(texts []string) (Mapping, error) {
 	for _, text := range texts {
 		next, isValid := parseRule(text)
 		if !isValid {
-			return Mapping{}, fmt.Errorf("%q is not PATH=FIELD, where FIELD is id, org, version, title, body, attributes.NAME, -, "+
-				"or allow or deny with an optional :user or :group; unless FIELD is deny or -, PATH may select objects, as in comments[public=true].text", text)
+			return Mapping{}, fmt.Errorf("%q is not PATH=FIELD, where FIELD is id, org, version, title, body, attributes.NAME, sections.NAME, -, "+
+				"or allow, deny, sections.NAME.allow or sections.NAME.deny with an optional :user or :group; unless FIELD is deny or -, PATH may select objects, as in comments[public=true].text", text)
 		}
 		if index := slices.IndexFunc(mapping.rules, next.conflictsWith); index >= 0 {
 			return Mapping{}, fmt.Errorf("%q and %q both set a field that has one path", texts[index], text)
@@ -96,9 +101,9 @@ func (r rule) conflictsWith(other rule) bool {
 		slices.Contains([]string{fieldID, fieldOrg, fieldVersion, fieldAttributes}, r.field)
 }
 
-// isReplacedBy reports whether explicit fills the field of the default r, ignores its path, or moves its text to the other field of text.
+// isReplacedBy reports whether explicit fills the field of the default r, ignores its path, or moves its text to another field of text.
 func (r rule) isReplacedBy(explicit rule) bool {
-	isText := func(field string) bool { return field == fieldTitle || field == fieldBody }
+	isText := func(field string) bool { return field == fieldTitle || field == fieldBody || field == fieldSections }
 	return explicit.field == r.field || explicit.path == r.path && (explicit.field == fieldIgnored || isText(r.field) && isText(explicit.field))
 }
 
@@ -110,6 +115,16 @@ func parseRule(text string) (parsed rule, isValid bool) {
 	}
 	parsed.expression, parsed.field = strings.TrimSpace(text[:end]), strings.TrimSpace(text[end+1:])
 	parsed.path, parsed.selectors, isValid = parseSelectors(parsed.expression)
+	if rest, isSection := strings.CutPrefix(parsed.field, fieldSections+"."); isSection {
+		var hasList bool
+		parsed.section, parsed.field, hasList = strings.Cut(rest, ".")
+		list, _, _ := strings.Cut(parsed.field, ":")
+		if isValid = isValid && document.ValidateSectionName(parsed.section) == nil; !hasList {
+			parsed.field = fieldSections
+			return parsed, isValid
+		}
+		isValid = isValid && (list == fieldAllow || list == fieldDeny)
+	}
 	if name, isAttribute := strings.CutPrefix(parsed.field, fieldAttributes+"."); isAttribute {
 		parsed.field, parsed.argument, isValid = fieldAttributes, name, isValid && name != ""
 	} else if list, kind, hasKind := strings.Cut(parsed.field, ":"); hasKind {
@@ -132,7 +147,7 @@ func (m Mapping) listPaths(field string) (paths []string) {
 
 func isAtOrBelow(path, parent string) bool { return strings.HasPrefix(path+".", parent+".") }
 
-// ListDenyPaths returns the paths of the deny list. If one is misspelled, every document loses a restriction.
+// ListDenyPaths returns the paths of all deny lists. If one is misspelled, every document loses a restriction.
 func (m Mapping) ListDenyPaths() []string { return m.listPaths(fieldDeny) }
 
 // ComparePaths returns the paths of countByPath that no rule names, and those of the explicit rules that it lacks.
