@@ -26,11 +26,11 @@ var chunkCache = otter.Must(&otter.Options[chunkKey, *segment.ChunkTable]{
 	Executor:      func(maintain func()) { maintain() },
 })
 
-// SetChunkCacheLimit bounds the memory of the process's chunk tables.
+// SetChunkCacheLimit bounds the memory of the process's chunk tables, and that of its impact maps.
 func SetChunkCacheLimit(byteCount uint64) { chunkCache.SetMaximum(byteCount) }
 
-// GetChunkCacheBytes returns the memory of the process's chunk tables.
-func GetChunkCacheBytes() uint64 { return chunkCache.WeightedSize() }
+// GetChunkCacheBytes returns the memory of the process's chunk tables and impact maps.
+func GetChunkCacheBytes() uint64 { return chunkCache.WeightedSize() + sumImpactMapBytes(0) }
 
 // loadChunkTable returns that of s.source.
 func (s *planner) loadChunkTable() *segment.ChunkTable {

@@ -46,7 +46,11 @@ type chunkScanner struct {
 	plausible documentSet
 	runs      []documentRange
 	window    chunkWindow
-	// sparse has the lists without levels, and dense the others, from the highest scanPriority. The window has summed dense[:summedCount].
+	// The lists that have an impact map are summed from that. A sum of titleMaps times titleUnit is in the unit of the other sums.
+	chunkMaps, titleMaps segment.ImpactSummer
+	titleUnit            float64
+	// Of those outside chunkMaps, sparse has the lists without levels, and dense the others, from the highest scanPriority.
+	// The window has summed dense[:summedCount].
 	sparse, dense []*termList
 	summedCount   int
 	// A window sums firstLists before it marks any chunk: the sparse ones, and the dense ones from firstPriority on.
@@ -76,10 +80,12 @@ func (s *chunkScanner) searchChunks() error {
 	}
 	s.sortLists()
 	table := s.loadChunkTable()
-	defer s.window.release()
+	defer s.release()
 	s.runs = listRuns(s.runs[:0], s.source.segment, table, s.plausible)
 	for runs := s.runs; len(runs) > 0 && sumBounds(s.lists) >= s.getMinTermScore(); runs = runs[len(s.window.runs):] {
-		s.window.reset(s.source.segment, table, runs, s.plausible)
+		s.window.reset(s.source.segment, table, runs)
+		s.window.startSums(&s.chunkMaps, &s.titleMaps, float32(s.titleUnit))
+		s.window.retainDocuments(s.plausible)
 		if err := s.searchWindow(); err != nil {
 			return err
 		}
@@ -87,19 +93,53 @@ func (s *chunkScanner) searchChunks() error {
 	return nil
 }
 
-// sortLists sets s.sparse, s.dense and s.unit.
-func (s *chunkScanner) sortLists() {
-	s.sparse, s.dense, s.unit = s.sparse[:0], s.dense[:0], 0
+// release drops the references to s.source.
+func (s *chunkScanner) release() {
+	s.window.release()
+	s.chunkMaps.Reset()
+	s.titleMaps.Reset()
+}
+
+// findMaps sets the maps of s.lists, and s.unit and s.titleUnit, so that a saturated sum bounds every chunk or title.
+func (s *chunkScanner) findMaps() {
+	var maxChunkSum, maxMappedStep, titleSteps float64
+	maps, mappedCount := s.findImpactMaps(), 0
 	for _, list := range s.lists {
-		// A saturated sum then bounds every chunk.
-		s.unit += float64(list.MaxImpacts.Chunk) * list.chunkStep / segment.MaxChunkSum
+		maxChunkSum, list.chunkMap, list.titleMap = maxChunkSum+float64(list.MaxImpacts.Chunk)*list.chunkStep, nil, nil
+		if maps == nil || mappedCount == segment.MaxSummedMaps {
+			continue
+		}
+		if list.chunkMap, list.titleMap = maps.FindTerm(list.Location); list.chunkMap != nil || list.titleMap != nil {
+			maxMappedStep, mappedCount = max(maxMappedStep, list.chunkStep), mappedCount+1
+		}
+		if !list.hasUnreadTitles() {
+			list.titleMap = nil
+		} else if list.titleMap != nil {
+			titleSteps += list.titleStep
+		}
+	}
+	s.unit = max(maxChunkSum/segment.MaxChunkSum, maxMappedStep/segment.MaxImpactScale, sumBounds(s.lists)*boundTolerance)
+	s.titleUnit = titleSteps * segment.MaxImpact / segment.MaxChunkSum / s.unit
+}
+
+// sortLists divides s.lists among the maps, s.sparse and s.dense.
+func (s *chunkScanner) sortLists() {
+	s.findMaps()
+	s.sparse, s.dense = s.sparse[:0], s.dense[:0]
+	for _, list := range s.lists {
+		if list.titleMap != nil {
+			s.titleMaps.AddMap(list.titleMap, list.titleStep/s.unit/s.titleUnit)
+		}
+		if list.chunkMap != nil {
+			s.chunkMaps.AddMap(list.chunkMap, list.chunkStep/s.unit)
+			continue
+		}
 		if list.scanPriority = list.term.chunk.factor * float64(s.source.segment.GetPositionCount()) / float64(list.GetCount()); list.Levels == nil {
 			s.sparse = append(s.sparse, list)
 		} else {
 			s.dense = append(s.dense, list)
 		}
 	}
-	s.unit = max(s.unit, sumBounds(s.lists)*boundTolerance)
 	slices.SortFunc(s.dense, func(left, right *termList) int { return cmp.Compare(right.scanPriority, left.scanPriority) })
 }
 
@@ -186,7 +226,7 @@ func (l *termList) hasUnreadTitles() bool { return l.Counts.Titles > 0 && !l.rea
 
 // hasManyTitles reports whether a term has so many champions that rounding its weights in titles to levels pays.
 func (s *chunkScanner) hasManyTitles(list *termList) bool {
-	return list.Levels != nil && list.hasUnreadTitles() && list.Champions.GetCount()*documentsPerChampion > len(s.source.ordinals)
+	return list.Levels != nil && list.hasUnreadTitles() && list.titleMap == nil && list.Champions.GetCount()*documentsPerChampion > len(s.source.ordinals)
 }
 
 // sumTitles adds the weights of all lists in titles to the window's documents. It rules out those that lack a dense term
@@ -194,7 +234,7 @@ func (s *chunkScanner) hasManyTitles(list *termList) bool {
 func (s *chunkScanner) sumTitles() {
 	w := &s.window
 	for _, list := range s.lists {
-		if list.hasUnreadTitles() && !s.hasManyTitles(list) {
+		if list.hasUnreadTitles() && list.titleMap == nil && !s.hasManyTitles(list) {
 			w.prefetchTitles(&list.Champions)
 		}
 	}
@@ -209,7 +249,7 @@ func (s *chunkScanner) sumTitles() {
 			for level := byte(segment.BodyChampionLevel + 1); level < segment.LevelCount; level++ {
 				bounds[level] = float32(float64(list.GetLevelImpacts(level).Title) * step)
 			}
-		} else if list.hasUnreadTitles() {
+		} else if list.hasUnreadTitles() && list.titleMap == nil {
 			w.addTitles(&list.Champions, float32(step))
 		}
 		if list.isRequired {
@@ -230,10 +270,14 @@ func (s *chunkScanner) sumLists(lists []*termList) error {
 		}
 	}
 	defer r.finishRequests()
+	mappedCount := 0
 	for requests := r.prefetchLists(); len(requests) > 0; {
 		index := requests[0].index
 		for r.positions = r.positions[:0]; len(requests) > 0 && requests[0].index == index && len(r.positions) < maxJoinedPositions; requests = requests[1:] {
 			r.positions = requests[0].list.AppendRange(r.positions, requests[0].start, requests[0].end)
+		}
+		if s.source.segment.NeedsChunkMap(lists[index].Postings) {
+			mappedCount += len(r.positions)
 		}
 		weight := s.getWeight(lists[index])
 		for part := range slices.Chunk(r.positions, 2*maxJoinedPositions) {
@@ -243,6 +287,9 @@ func (s *chunkScanner) sumLists(lists []*termList) error {
 			}
 		}
 		s.lookup.Work += positionsPerSeek
+	}
+	if mappedCount > 0 {
+		s.source.unmappedReadCount.Add(int64(mappedCount))
 	}
 	return nil
 }

@@ -50,7 +50,10 @@ func TestLongQueriesMatchReference(t *testing.T) {
 			built, index, referenceIndex := buildIndex(scheme, documents...).GetView(), NewIndex(), reference.NewIndex(scheme, documents)
 			require.True(t, name != "small chunks" || built.sources[0].GetTotals().Chunks > maxWindowChunks)
 			index.Add(copyToFile(t, built.sources[0]), built.segments[0].ordinals)
-			for i := range 24 {
+			for i := range 36 {
+				if i == 18 {
+					require.NoError(t, index.GetView().segments[0].deriveImpactMaps(t.Context().Err))
+				}
 				text, matchAny := generateLongQuery(random), i%6 != 0
 				options, acceptedStride := Options{Limit: selectOne(random, 1, 10, 100, 5000)}, selectOne(random, 1, 1, 7)
 				options.Accept = func(ordinal Ordinal, _ uint64) bool { return int(ordinal)%acceptedStride == 0 }

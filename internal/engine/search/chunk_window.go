@@ -32,6 +32,7 @@ type chunkWindow struct {
 	// documentSums starts segment.DocumentPadding before the window. It is ruledOut for the documents that are not considered.
 	documentSums []float32
 	marked       documentSet // of chunks, from sums.GetBase
+	titleSums    []uint32    // a buffer
 }
 
 // listRuns appends increasing ranges that cover the documents of a set. They start at multiples of 64.
@@ -52,8 +53,8 @@ func listRuns(runs []documentRange, source *segment.Segment, table *segment.Chun
 	return runs
 }
 
-// reset makes w cover the plausible documents of as many of runs as fit, with sums of 0.
-func (w *chunkWindow) reset(source *segment.Segment, table *segment.ChunkTable, runs []documentRange, plausible documentSet) {
+// reset makes w cover as many of runs as fit. startSums must follow.
+func (w *chunkWindow) reset(source *segment.Segment, table *segment.ChunkTable, runs []documentRange) {
 	count := 0
 	for chunkCount := uint32(0); count < len(runs); count++ {
 		end := table.GetFirstChunk(runs[count].end)
@@ -73,10 +74,37 @@ func (w *chunkWindow) reset(source *segment.Segment, table *segment.ChunkTable, 
 	for _, run := range w.runs {
 		w.chunkCount += int(table.GetFirstChunk(run.end) - table.GetFirstChunk(run.first))
 		w.documentCount, w.positionCount = w.documentCount+int(run.end-run.first), w.positionCount+int(source.GetStart(run.end)-source.GetStart(run.first))
-		w.sums.ClearSums(run.first, run.end)
-		clear(w.getDocumentSums(run.first)[:run.end-run.first])
 	}
-	w.retainDocuments(plausible)
+}
+
+// startSums sets the sums of the chunks to those of chunkMaps, and those of the documents to titleUnit times those of titleMaps.
+func (w *chunkWindow) startSums(chunkMaps, titleMaps *segment.ImpactSummer, titleUnit float32) {
+	prefetchBlocks := func(run documentRange) {
+		chunkMaps.PrefetchBlocks(w.table.GetFirstChunk(run.first))
+		titleMaps.PrefetchBlocks(run.first)
+	}
+	for _, run := range w.runs {
+		chunkMaps.PrefetchOffsets(w.table.GetFirstChunk(run.first))
+		titleMaps.PrefetchOffsets(run.first)
+	}
+	prefetchBlocks(w.runs[0])
+	for i, run := range w.runs {
+		if i+1 < len(w.runs) && w.runs[i+1].first > run.end {
+			prefetchBlocks(w.runs[i+1])
+		}
+		w.sums.StartSums(run.first, run.end, chunkMaps)
+		sums := w.getDocumentSums(run.first)[:run.end-run.first]
+		if titleMaps.IsEmpty() {
+			clear(sums)
+			continue
+		}
+		first := run.first &^ (segment.ImpactBlockSize - 1)
+		w.titleSums = extendSlice(w.titleSums[:0], int((run.end-1)|(segment.ImpactBlockSize-1)-first+1))
+		titleMaps.SetSums(w.titleSums, first)
+		for i, sum := range w.titleSums[run.first-first:][:len(sums)] {
+			sums[i] = float32(int32(sum)) * titleUnit
+		}
+	}
 }
 
 // retainDocuments rules out the documents outside a set.

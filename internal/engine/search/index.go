@@ -34,6 +34,7 @@ type membership struct {
 	idOrder       atomic.Pointer[[]uint32] // see getIDOrder
 	// searchWork is the work of all searches with another scorer than that of the segment's impacts.
 	searchWork atomic.Int64
+	mapState
 }
 
 // indexID is unique in the process. membershipID numbers the segments of one index, from 1.

@@ -16,6 +16,10 @@ const (
 	mergedBytesPerLookup = 64
 	// mergeOverheadBytes stands for the fixed cost of a merge.
 	mergeOverheadBytes = 128 << 10
+	// A merge of large segments runs on idle cycles, and its gain lasts, so a lookup pays for more of it.
+	combinedBytesPerLookup = 1024
+	// A large segment has at least 1/largeSegmentShare of the highest size of a merge.
+	largeSegmentShare = 64
 	// lookupsPerMergeCheck is the period of View.ClaimMergeCheck.
 	lookupsPerMergeCheck = 4096
 )
@@ -40,8 +44,7 @@ func (x *Index) LimitMergeMemory(byteCount int64) {
 	x.maxMergeBytes = int(min(byteCount/memoryPerInputByte, maxMergeBytes))
 }
 
-// planCostBasedMerge returns the merge of the smallest segments whose savings since they were added would
-// have exceeded its cost by most, or nil if there is none.
+// planCostBasedMerge returns a merge that the lookups so far have paid for, or nil.
 func (x *Index) planCostBasedMerge() *Merge {
 	lookupCount := x.lookups.count.Load()
 	if lookupCount == x.lastCheckedLookupCount {
@@ -49,6 +52,23 @@ func (x *Index) planCostBasedMerge() *Merge {
 	}
 	members := slices.DeleteFunc(slices.Clone(x.slots), func(m *member) bool { return m == nil || m.isMerging })
 	slices.SortFunc(members, func(left, right *member) int { return cmp.Compare(left.segment.GetSize(), right.segment.GetSize()) })
+	inputs := x.selectPaidInputs(members, lookupCount, mergedBytesPerLookup)
+	if large := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.segment.GetSize() < x.maxMergeBytes/largeSegmentShare }); len(inputs) == 0 {
+		inputs = x.selectPaidInputs(large, lookupCount, combinedBytesPerLookup)
+	}
+	if len(inputs) == 0 {
+		x.lastCheckedLookupCount = lookupCount
+		return nil
+	}
+	merge := &Merge{}
+	for _, m := range inputs {
+		merge.addInput(m)
+	}
+	return merge
+}
+
+// selectPaidInputs returns the first of members, whose savings since they were added would have exceeded the cost of their merge by most.
+func (x *Index) selectPaidInputs(members []*member, lookupCount uint64, bytesPerLookup int) []*member {
 	var byteCount, totalLookups, maxLookups, bestGain, bestCount int
 	for i, m := range members[:min(len(members), maxMergeInputs)] {
 		if byteCount += m.estimateLiveBytes(); byteCount > x.maxMergeBytes {
@@ -56,17 +76,9 @@ func (x *Index) planCostBasedMerge() *Merge {
 		}
 		lookups := int(lookupCount - m.firstLookupCount)
 		totalLookups, maxLookups = totalLookups+lookups, max(maxLookups, lookups)
-		if gain := (totalLookups-maxLookups)*mergedBytesPerLookup - byteCount - mergeOverheadBytes; gain > bestGain {
+		if gain := (totalLookups-maxLookups)*bytesPerLookup - byteCount - mergeOverheadBytes; gain > bestGain {
 			bestGain, bestCount = gain, i+1
 		}
 	}
-	if bestCount == 0 {
-		x.lastCheckedLookupCount = lookupCount
-		return nil
-	}
-	merge := &Merge{}
-	for _, m := range members[:bestCount] {
-		merge.addInput(m)
-	}
-	return merge
+	return members[:bestCount]
 }

@@ -47,6 +47,8 @@ type termList struct {
 	isRequired    bool                        // in every match of the plan
 	scanPriority  float64                     // windows sum the lists with the highest, and may probe the others
 	levelBounds   [segment.LevelCount]float32 // see getLevelBounds
+	// These are set by chunkScanner.findMaps, or nil.
+	chunkMap, titleMap *segment.ImpactMap
 }
 
 func (l *termList) computeBound(impacts segment.Impacts) float64 {

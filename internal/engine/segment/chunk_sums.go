@@ -19,7 +19,7 @@ const (
 // own without a branch that depends on the positions, because a load waits for the addresses of all earlier stores.
 type ChunkSums struct {
 	table *ChunkTable
-	base  uint32 // the chunk of sums[0]; a multiple of 64
+	base  uint32 // the chunk of sums[0]; a multiple of ImpactBlockSize
 	// The low half of an element is for its chunk, and the high half for the previous chunk, which overlaps it.
 	sums  []uint32
 	batch positionBatch
@@ -78,9 +78,9 @@ func (w *ChunkWeight) Compute(frequency, length float32) float32 {
 
 // Reset makes c cover the documents of s from first to end, with arbitrary sums. table must be that of s.
 func (c *ChunkSums) Reset(s *Segment, table *ChunkTable, first, end uint32) {
-	c.table, c.base, c.selected = table, (table.firstChunks[first]-1)&^63, c.selected[:0]
+	c.table, c.base, c.selected = table, (table.firstChunks[first]-1)&^(ImpactBlockSize-1), c.selected[:0]
 	c.firstPosition, c.endPosition = s.GetStart(first), s.GetStart(end)
-	c.sums = resize(c.sums[:0], int((table.firstChunks[end]+63)&^63-c.base)+2)
+	c.sums = resize(c.sums[:0], int((table.firstChunks[end]+ImpactBlockSize)&^(ImpactBlockSize-1)-c.base)+2)
 }
 
 // Release drops c's reference to its table.
@@ -120,9 +120,10 @@ func (c *ChunkSums) GetBase() uint32 { return c.base }
 // GetWordCount returns the number of words that MarkChunks needs.
 func (c *ChunkSums) GetWordCount() int { return len(c.sums) / 64 }
 
-// ClearSums sets the sums of the documents from first to end to 0.
-func (c *ChunkSums) ClearSums(first, end uint32) {
-	clear(c.sums[c.table.firstChunks[first]-c.base : c.table.firstChunks[end]-c.base+1])
+// StartSums sets the sums of the documents from first to end, and those of some neighbors, to the sums of maps.
+func (c *ChunkSums) StartSums(first, end uint32, maps *ImpactSummer) {
+	firstChunk, lastChunk := c.table.firstChunks[first]&^(ImpactBlockSize-1), c.table.firstChunks[end]|(ImpactBlockSize-1)
+	maps.SetSums(c.sums[firstChunk-c.base:lastChunk-c.base+1], firstChunk)
 }
 
 // GetSum returns the sum of chunk.

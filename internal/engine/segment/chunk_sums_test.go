@@ -53,7 +53,7 @@ func TestChunkSumsBoundEveryChunkTightly(t *testing.T) {
 		weight := NewChunkWeight(&s.saturations.Chunk, 1000)
 		for _, term := range terms {
 			sums.Reset(s, table, first, end)
-			sums.ClearSums(first, end)
+			sums.StartSums(first, end, new(ImpactSummer))
 			positions := term.AppendRange(nil, s.GetStart(first), s.GetStart(end))
 			sums.AddPositions(slices.Clone(positions), &weight)
 			for _, document := range slices.Compact(s.FindDocuments(nil, positions)) {

@@ -35,3 +35,5 @@ func (l *PositionList) decodePositions(values []uint32, bucket, first uint) {
 }
 
 func getPositionsPerSeek() int { return portablePositionsPerSeek }
+
+func sumImpacts(sums []uint32, cursors []impactCursor) { sumImpactsPortable(sums, cursors) }

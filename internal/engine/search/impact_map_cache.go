@@ -1,0 +1,106 @@
+package search
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"weak"
+
+	"github.com/genswitch/genswitch/internal/engine/segment"
+)
+
+const (
+	// A segment gets impact maps once searches have decoded one in positionsPerMappedRead of its positions from the lists that those
+	// replace. That costs about a quarter of the derivation, which no search waits for.
+	positionsPerMappedRead = 8
+	// A segment with fewer positions is soon merged, or has short lists.
+	minMappedPositions = 1 << 18
+)
+
+// mapState is the part of a membership that concerns its impact maps.
+type mapState struct {
+	maps atomic.Pointer[segment.ImpactMaps]
+	// unmappedReadCount is the positions that maps would have spared since the last attempt to derive them.
+	unmappedReadCount atomic.Int64
+	// These are values of impactMapCache.refusalCount: at the last use of maps, and after the last refusal to derive them.
+	lastUse, lastRefusal atomic.Uint64
+}
+
+// impactMapCache bounds the memory of all impact maps. They belong to their memberships, so the garbage collector frees those of a
+// dropped index. A cache that decides on admission after the derivation would repeat that work for the segments that it refuses.
+var impactMapCache struct {
+	mutex        sync.Mutex
+	owners       []weak.Pointer[membership]
+	refusalCount atomic.Uint64
+}
+
+// sumImpactMapBytes first drops the maps of the segments that have left their index, or that no search has used since minLastUse.
+func sumImpactMapBytes(minLastUse uint64) (byteCount uint64) {
+	c := &impactMapCache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.owners = slices.DeleteFunc(c.owners, func(pointer weak.Pointer[membership]) bool {
+		owner := pointer.Value()
+		if owner == nil {
+			return true
+		} else if owner.isDetached.Load() || owner.lastUse.Load() < minLastUse {
+			owner.maps.Store(nil)
+			return true
+		}
+		byteCount += uint64(owner.maps.Load().GetSize())
+		return false
+	})
+	return byteCount
+}
+
+// findImpactMaps returns those of s.source, or nil.
+func (s *planner) findImpactMaps() *segment.ImpactMaps {
+	maps := s.source.maps.Load()
+	// The impacts of another scorer are looser bounds than the sums of positions.
+	if maps == nil || !s.source.segment.HasImpactsOf(&s.query.Scheme.Scorer) {
+		return nil
+	}
+	if now := impactMapCache.refusalCount.Load(); s.source.lastUse.Load() != now {
+		s.source.lastUse.Store(now)
+	}
+	return maps
+}
+
+// isMappingDue is false for a segment that is partly on the disk, whose node has no memory to spare.
+func (v *View) isMappingDue(s snapshot) bool {
+	positionCount, scorer := int64(s.segment.GetPositionCount()), v.lookups.scorer.Load()
+	return positionCount >= minMappedPositions && s.unmappedReadCount.Load()*positionsPerMappedRead >= positionCount && s.maps.Load() == nil &&
+		!s.isDetached.Load() && s.segment.IsResident() && scorer != nil && s.segment.HasImpactsOf(scorer)
+}
+
+// NeedsImpactMaps reports whether DeriveImpactMaps has any work.
+func (v *View) NeedsImpactMaps() bool { return slices.ContainsFunc(v.segments, v.isMappingDue) }
+
+// DeriveImpactMaps makes long queries cheaper in the segments whose searches have repaid that, in all views that have them. It calls
+// checkpoint about every millisecond, and stops at its first error. A damaged segment causes a *segment.CorruptionError.
+func (v *View) DeriveImpactMaps(checkpoint func() error) error {
+	for _, s := range v.segments {
+		if !v.isMappingDue(s) {
+			continue
+		}
+		s.unmappedReadCount.Store(0)
+		if limit := chunkCache.GetMaximum(); sumImpactMapBytes(0) >= limit && sumImpactMapBytes(s.lastRefusal.Load()) >= limit {
+			s.lastRefusal.Store(impactMapCache.refusalCount.Add(1))
+		} else if err := s.deriveImpactMaps(checkpoint); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *snapshot) deriveImpactMaps(checkpoint func() error) error {
+	maps, err := s.segment.NewImpactMaps(checkpoint)
+	c := &impactMapCache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil && s.maps.CompareAndSwap(nil, maps) {
+		s.lastUse.Store(c.refusalCount.Load())
+		c.owners = append(c.owners, weak.Make(s.membership))
+	}
+	return err
+}

@@ -1,0 +1,110 @@
+package segment
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// listImpacts returns the impact of each element of m.
+func listImpacts(m *ImpactMap) []uint32 {
+	var summer ImpactSummer
+	summer.AddMap(m, 1)
+	sums := make([]uint32, ImpactBlockSize*(len(m.offsets)-1))
+	summer.SetSums(sums, 0)
+	for i, sum := range sums {
+		sums[i] = max(sum, 1) - 1
+	}
+	return sums
+}
+
+func TestImpactMapsBoundEveryChunkAndTitleTightly(t *testing.T) {
+	visitSegments(t, func(t *testing.T, s *Segment, table *ChunkTable, _ []Postings) {
+		maps, err := s.NewImpactMaps(t.Context().Err)
+		require.NoError(t, err)
+		var layout Layout
+		var boundTotal, impactTotal, titleCount uint32
+		for location, found := range maps.byTerm {
+			var term Postings
+			term.Reset(s, location)
+			var chunkImpacts, titleImpacts []uint32
+			if found.chunks != nil {
+				chunkImpacts = listImpacts(found.chunks)
+			}
+			for _, impact := range chunkImpacts {
+				boundTotal += impact
+			}
+			if found.titles != nil {
+				titleImpacts = listImpacts(found.titles)
+			}
+			for document := range uint32(s.GetDocumentCount()) {
+				layout.Reset(s, document)
+				frequency, body := layout.CutTitle(term.AppendRange(nil, s.GetStart(document), s.GetStart(document+1)))
+				if title := &s.saturations.Title; found.titles != nil {
+					expected := title.computeImpact(float32(frequency) * title.getDensity(max(layout.TitleLength, 1)))
+					require.EqualValues(t, expected, titleImpacts[document], "document=%d", document)
+					titleCount += frequency
+				}
+				if found.chunks == nil {
+					continue
+				}
+				chunk := table.GetFirstChunk(document)
+				for _, actual := range layout.ComputeChunkFrequencies(body) {
+					start, _ := layout.GetPositionRange(actual.Chunk)
+					for chunk+1 < table.GetFirstChunk(document+1) && table.findStart(chunk+1, s.GetStart(document)) <= start {
+						chunk++
+					}
+					expected := uint32(s.saturations.Chunk.computeImpact(float32(actual.Frequency) * s.saturations.Chunk.getDensity(actual.Length)))
+					if impactTotal += expected; chunkImpacts[chunk] < expected {
+						t.Fatalf("document=%d, chunk=%+v: impact=%d, expected at least %d", document, actual, chunkImpacts[chunk], expected)
+					}
+				}
+			}
+		}
+		require.NotZero(t, titleCount)
+		require.Less(t, boundTotal, impactTotal*3/2)
+	})
+}
+
+func TestImpactSumsEqualScaledImpacts(t *testing.T) {
+	const elementCount = 4 * ImpactBlockSize
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, mapCount := range []int{1, 2, 3, 20, MaxSummedMaps} {
+		for _, maxScale := range []float64{0.01, 1, MaxImpactScale} {
+			var summer ImpactSummer
+			expected := make([]uint32, elementCount)
+			for range mapCount {
+				words, scale := make([]uint64, elementCount/64), maxScale*min(2*random.Float64(), 1)
+				for i := range words {
+					words[i] = [...]uint64{0, math.MaxUint64, random.Uint64(), random.Uint64() & random.Uint64()}[i%4]
+				}
+				summer.AddMap(newImpactMap(words, func(element uint32) byte {
+					impact := byte(1 + random.IntN(MaxImpact))
+					expected[element] = min(expected[element]+uint32(float64(impact)*math.Ceil(256*scale)/256)+1, MaxChunkSum)
+					return impact
+				}), scale)
+			}
+			actual := slices.Repeat([]uint32{math.MaxUint32}, 3*ImpactBlockSize)
+			summer.SetSums(actual, ImpactBlockSize)
+			require.Equal(t, expected[ImpactBlockSize:], actual)
+			for i := range summer.cursors {
+				summer.cursors[i].offset = 0
+			}
+			sumImpactsPortable(actual, summer.cursors)
+			require.Equal(t, expected[:len(actual)], actual)
+		}
+	}
+}
+
+func TestDerivationOfImpactMapsStopsAtAFailedCheckpoint(t *testing.T) {
+	s, expected, callCount := buildSegment(NewBuilder(mustParseScheme(t, "window")), generateDocuments(1, 300, 60)), errors.New("canceled"), 0
+	_, err := s.NewImpactMaps(func() error {
+		callCount++
+		return expected
+	})
+	require.Equal(t, []any{expected, 1}, []any{err, callCount})
+}
