@@ -11,8 +11,8 @@ import (
 
 const (
 	// A segment gets impact maps once searches have decoded one in positionsPerMappedRead of its positions from the lists that those
-	// replace. That costs about a quarter of the derivation, which no search waits for.
-	positionsPerMappedRead = 8
+	// replace. That costs about half as much as the derivation, which no search waits for.
+	positionsPerMappedRead = 2
 	// A segment with fewer positions is soon merged, or has short lists.
 	minMappedPositions = 1 << 18
 )
@@ -20,7 +20,7 @@ const (
 // mapState is the part of a membership that concerns its impact maps.
 type mapState struct {
 	maps atomic.Pointer[segment.ImpactMaps]
-	// unmappedReadCount is the positions that maps would have spared since the last attempt to derive them.
+	// unmappedReadCount is the positions that maps would have spared since they were last refused or evicted. A merge inherits it.
 	unmappedReadCount atomic.Int64
 	// These are values of impactMapCache.refusalCount: at the last use of maps, and after the last refusal to derive them.
 	lastUse, lastRefusal atomic.Uint64
@@ -44,6 +44,7 @@ func sumImpactMapBytes(minLastUse uint64) (byteCount uint64) {
 		if owner == nil {
 			return true
 		} else if owner.isDetached.Load() || owner.lastUse.Load() < minLastUse {
+			owner.unmappedReadCount.Store(0)
 			owner.maps.Store(nil)
 			return true
 		}
@@ -66,25 +67,27 @@ func (s *planner) findImpactMaps() *segment.ImpactMaps {
 	return maps
 }
 
-// isMappingDue is false for a segment that is partly on the disk, whose node has no memory to spare.
 func (v *View) isMappingDue(s snapshot) bool {
 	positionCount, scorer := int64(s.segment.GetPositionCount()), v.lookups.scorer.Load()
 	return positionCount >= minMappedPositions && s.unmappedReadCount.Load()*positionsPerMappedRead >= positionCount && s.maps.Load() == nil &&
-		!s.isDetached.Load() && s.segment.IsResident() && scorer != nil && s.segment.HasImpactsOf(scorer)
+		!s.isMerging.Load() && !s.isDetached.Load() && scorer != nil && s.segment.HasImpactsOf(scorer)
 }
 
-// NeedsImpactMaps reports whether DeriveImpactMaps has any work.
-func (v *View) NeedsImpactMaps() bool { return slices.ContainsFunc(v.segments, v.isMappingDue) }
+// ClaimDerivation reports whether DeriveImpactMaps has any work, to one caller until that has returned.
+func (v *View) ClaimDerivation() bool {
+	return slices.ContainsFunc(v.segments, v.isMappingDue) && !v.lookups.isDerivationClaimed.Swap(true)
+}
 
 // DeriveImpactMaps makes long queries cheaper in the segments whose searches have repaid that, in all views that have them. It calls
 // checkpoint about every millisecond, and stops at its first error. A damaged segment causes a *segment.CorruptionError.
 func (v *View) DeriveImpactMaps(checkpoint func() error) error {
+	defer v.lookups.isDerivationClaimed.Store(false)
 	for _, s := range v.segments {
 		if !v.isMappingDue(s) {
 			continue
 		}
-		s.unmappedReadCount.Store(0)
 		if limit := chunkCache.GetMaximum(); sumImpactMapBytes(0) >= limit && sumImpactMapBytes(s.lastRefusal.Load()) >= limit {
+			s.unmappedReadCount.Store(0)
 			s.lastRefusal.Store(impactMapCache.refusalCount.Add(1))
 		} else if err := s.deriveImpactMaps(checkpoint); err != nil {
 			return err

@@ -72,7 +72,7 @@ func (x *Index) PlanMerge() *Merge {
 func (x *Index) planCompaction() *Merge {
 	var segmentCounts [tierCount + 1]int
 	for _, m := range x.slots {
-		if m != nil && !m.isMerging {
+		if m != nil && !m.isMerging.Load() {
 			segmentCounts[m.getTier()]++
 		}
 	}
@@ -100,7 +100,7 @@ func (x *Index) findSparseMember() (sparse *member) {
 		}
 		byteCount, deadFraction := float64(m.segment.GetSize()), 1-m.estimateLiveFraction()
 		totalBytes, deadBytes = totalBytes+byteCount, deadBytes+byteCount*deadFraction
-		if deadFraction > maxDeadFraction && !m.isMerging {
+		if deadFraction > maxDeadFraction && !m.isMerging.Load() {
 			if sparse = m; byteCount >= minRewrittenBytes {
 				return sparse
 			}
@@ -115,7 +115,7 @@ func (x *Index) findSparseMember() (sparse *member) {
 func (x *Index) planTierMerge(tier int) *Merge {
 	merge := &Merge{}
 	for _, m := range x.slots {
-		if m != nil && !m.isMerging && m.getTier() == tier && len(merge.inputs) < maxMergeInputs {
+		if m != nil && !m.isMerging.Load() && m.getTier() == tier && len(merge.inputs) < maxMergeInputs {
 			merge.addInput(m)
 		}
 	}
@@ -123,7 +123,7 @@ func (x *Index) planTierMerge(tier int) *Merge {
 }
 
 func (m *Merge) addInput(input *member) {
-	input.isMerging = true
+	input.isMerging.Store(true)
 	m.members, m.inputs = append(m.members, input), append(m.inputs, input.snapshot)
 }
 
@@ -170,7 +170,7 @@ func (m *Merge) RunWith(mergeSegments func([]segment.MergeInput) (*segment.Segme
 func (x *Index) FinishMerge(merge *Merge) {
 	output := merge.output
 	for _, m := range merge.members {
-		m.isMerging = false
+		m.isMerging.Store(false)
 		if m.isCorrupt {
 			output = nil
 		}
@@ -182,6 +182,7 @@ func (x *Index) FinishMerge(merge *Merge) {
 		for _, document := range m.deleted[len(merge.inputs[i].deleted):] {
 			output.deleteDocument(merge.numbers[i][document])
 		}
+		output.unmappedReadCount.Add(m.unmappedReadCount.Load())
 		x.detachMember(m)
 	}
 	if output.live.Documents == 0 {

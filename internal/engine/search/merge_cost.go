@@ -16,10 +16,10 @@ const (
 	mergedBytesPerLookup = 64
 	// mergeOverheadBytes stands for the fixed cost of a merge.
 	mergeOverheadBytes = 128 << 10
-	// A merge of large segments runs on idle cycles, and its gain lasts, so a lookup pays for more of it.
-	combinedBytesPerLookup = 1024
-	// A large segment has at least 1/largeSegmentShare of the highest size of a merge.
-	largeSegmentShare = 64
+	// A lookup pays for combinedBytesPerLookup of a large merge, which runs on idle cycles. Its inputs have at least 1/largeInputShare of
+	// Index.maxMergeBytes each, and 1/largeOutputShare together. None has over two thirds, so it rewrites a byte at most four times.
+	combinedBytesPerLookup            = 1024
+	largeInputShare, largeOutputShare = 64, 4
 	// lookupsPerMergeCheck is the period of View.ClaimMergeCheck.
 	lookupsPerMergeCheck = 4096
 )
@@ -27,6 +27,7 @@ const (
 // lookupCounter counts the terms that queries have looked up in the views of an index.
 type lookupCounter struct {
 	count, checkedCount atomic.Uint64
+	isDerivationClaimed atomic.Bool
 	// scorer is that of the last ranked search, or nil. Merges compute their impacts for it.
 	scorer atomic.Pointer[analysis.ScorerConfig]
 }
@@ -50,11 +51,13 @@ func (x *Index) planCostBasedMerge() *Merge {
 	if lookupCount == x.lastCheckedLookupCount {
 		return nil
 	}
-	members := slices.DeleteFunc(slices.Clone(x.slots), func(m *member) bool { return m == nil || m.isMerging })
+	members := slices.DeleteFunc(slices.Clone(x.slots), func(m *member) bool { return m == nil || m.isMerging.Load() })
 	slices.SortFunc(members, func(left, right *member) int { return cmp.Compare(left.segment.GetSize(), right.segment.GetSize()) })
-	inputs := x.selectPaidInputs(members, lookupCount, mergedBytesPerLookup)
-	if large := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.segment.GetSize() < x.maxMergeBytes/largeSegmentShare }); len(inputs) == 0 {
-		inputs = x.selectPaidInputs(large, lookupCount, combinedBytesPerLookup)
+	inputs := x.selectPaidInputs(members, lookupCount)
+	for first := 1; len(inputs) == 0 && first < len(members); first++ {
+		if members[first].estimateLiveBytes() >= x.maxMergeBytes/largeInputShare {
+			inputs = x.selectPaidInputs(members[first:], lookupCount)
+		}
 	}
 	if len(inputs) == 0 {
 		x.lastCheckedLookupCount = lookupCount
@@ -68,7 +71,7 @@ func (x *Index) planCostBasedMerge() *Merge {
 }
 
 // selectPaidInputs returns the first of members, whose savings since they were added would have exceeded the cost of their merge by most.
-func (x *Index) selectPaidInputs(members []*member, lookupCount uint64, bytesPerLookup int) []*member {
+func (x *Index) selectPaidInputs(members []*member, lookupCount uint64) []*member {
 	var byteCount, totalLookups, maxLookups, bestGain, bestCount int
 	for i, m := range members[:min(len(members), maxMergeInputs)] {
 		if byteCount += m.estimateLiveBytes(); byteCount > x.maxMergeBytes {
@@ -76,6 +79,10 @@ func (x *Index) selectPaidInputs(members []*member, lookupCount uint64, bytesPer
 		}
 		lookups := int(lookupCount - m.firstLookupCount)
 		totalLookups, maxLookups = totalLookups+lookups, max(maxLookups, lookups)
+		bytesPerLookup := mergedBytesPerLookup
+		if members[0].estimateLiveBytes() >= x.maxMergeBytes/largeInputShare && byteCount > x.maxMergeBytes/largeOutputShare && 3*m.estimateLiveBytes() <= 2*byteCount {
+			bytesPerLookup = combinedBytesPerLookup
+		}
 		if gain := (totalLookups-maxLookups)*bytesPerLookup - byteCount - mergeOverheadBytes; gain > bestGain {
 			bestGain, bestCount = gain, i+1
 		}

@@ -1,7 +1,7 @@
 package segment
 
 import (
-	"encoding/binary"
+	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -32,27 +32,36 @@ type ImpactMap struct {
 
 func (m *ImpactMap) getSize() int { return int(unsafe.Sizeof(*m)) + len(m.blocks) + 4*len(m.offsets) }
 
-// newImpactMap takes the elements of a bitmap of whole blocks in increasing order, and clears it.
-func newImpactMap(words []uint64, takeImpact func(element uint32) byte) *ImpactMap {
-	const wordsPerBlock = ImpactBlockSize / 64
-	size := wordSize*len(words) + kernelPadding
-	for _, word := range words {
-		size += bits.OnesCount64(word)
+// impactPacker turns an impact for each element into an ImpactMap.
+type impactPacker struct{ blocks []byte }
+
+// packImpacts takes whole blocks, in which 0 stands for an absent term, and clears them.
+func (p *impactPacker) packImpacts(impacts []byte) *ImpactMap {
+	blockCount, offset := len(impacts)/ImpactBlockSize, 0
+	p.blocks = resize(p.blocks[:0], len(impacts)+blockCount*blockBitmapBytes+kernelPadding)
+	offsets := make([]uint32, 1, blockCount+1)
+	for block := range slices.Chunk(impacts, ImpactBlockSize) {
+		offset += packImpactBlock((*[blockBitmapBytes + ImpactBlockSize]byte)(p.blocks[offset:]), (*[ImpactBlockSize]byte)(block))
+		offsets = append(offsets, uint32(offset))
 	}
-	m, offset := &ImpactMap{make([]byte, size), make([]uint32, 1, len(words)/wordsPerBlock+1)}, 0
-	for first := 0; first < len(words); first += wordsPerBlock {
-		bitmap := m.blocks[offset:]
-		offset += blockBitmapBytes
-		for i, word := range words[first : first+wordsPerBlock] {
-			binary.LittleEndian.PutUint64(bitmap[wordSize*i:], word)
-			for ; word != 0; word, offset = word&(word-1), offset+1 {
-				m.blocks[offset] = takeImpact(uint32(64*(first+i) + bits.TrailingZeros64(word)))
-			}
+	clear(impacts)
+	return &ImpactMap{bytes.Clone(p.blocks[:offset+kernelPadding]), offsets}
+}
+
+// packImpactBlockPortable returns the size of the block.
+func packImpactBlockPortable(block *[blockBitmapBytes + ImpactBlockSize]byte, impacts *[ImpactBlockSize]byte) int {
+	const lowBits, gatherHighBits = 0x7f7f7f7f7f7f7f7f, 0x0002040810204081
+	size := blockBitmapBytes
+	for i := range blockBitmapBytes {
+		group := getUint64(impacts[:], i)
+		block[i] = byte((group&lowBits + lowBits | group) &^ lowBits * gatherHighBits >> 56)
+	}
+	for i := range ImpactBlockSize / 64 {
+		for word := getUint64(block[:], i); word != 0; word, size = word&(word-1), size+1 {
+			block[size] = impacts[64*i+bits.TrailingZeros64(word)]
 		}
-		m.offsets = append(m.offsets, uint32(offset))
 	}
-	clear(words)
-	return m
+	return size
 }
 
 type termMaps struct{ chunks, titles *ImpactMap }
@@ -77,29 +86,31 @@ func (s *Segment) NeedsChunkMap(p *Postings) bool {
 	return p.GetCount() >= minRankedCount && p.Counts.Chunks*mappedChunkShare >= s.totals.Chunks && 2*p.Counts.Chunks <= s.totals.Chunks
 }
 
-// impactMapper holds the buffers for deriving the maps of one segment. Its bitmaps and frequencies are 0 between two terms.
+// impactMapper holds the buffers for deriving the maps of one segment.
 type impactMapper struct {
-	segment                *Segment
-	table                  *ChunkTable
-	batch                  positionBatch
-	positions, frequencies []uint32
-	chunkBits, titleBits   []uint64
-	// densities has that of one occurrence for each length code of a chunkRow.
-	densities [maxLengthCode + 1]float32
+	impactPacker
+	segment   *Segment
+	table     *ChunkTable
+	batch     positionBatch
+	positions []uint32
+	// These are 0 between two terms.
+	chunkImpacts, titleImpacts []byte
+	// impacts is by the length code of a chunkRow, and by frequency.
+	impacts [maxLengthCode + 1][8]byte
 }
 
 // NewImpactMaps derives the maps of s. It calls checkpoint after each term, and stops at its first error. A damaged segment
 // causes a *CorruptionError.
 func (s *Segment) NewImpactMaps(checkpoint func() error) (*ImpactMaps, error) {
-	countWords := func(elementCount int) int { return (elementCount/ImpactBlockSize + 1) * ImpactBlockSize / 64 }
 	maps, m := &ImpactMaps{byTerm: map[Term]termMaps{}}, &impactMapper{segment: s}
-	for code := range m.densities {
-		m.densities[code] = s.saturations.Chunk.getDensity(uint32(chunkRow(code).getLength()))
+	for code := range m.impacts {
+		for frequency := range m.impacts[code] {
+			m.impacts[code][frequency] = m.computeImpact(chunkRow(code), uint32(frequency))
+		}
 	}
 	return maps, s.Read(func() error {
 		m.table = s.NewChunkTable()
-		m.frequencies = make([]uint32, len(m.table.rows))
-		m.chunkBits, m.titleBits = make([]uint64, countWords(len(m.table.rows))), make([]uint64, countWords(s.documents.count))
+		m.chunkImpacts, m.titleImpacts = make([]byte, len(m.table.rows)|(ImpactBlockSize-1)+1), make([]byte, s.documents.count|(ImpactBlockSize-1)+1)
 		s.blocks.Require(s.dictionary.entries)
 		var postings Postings
 		for terms := (termIterator{dictionary: &s.dictionary}); terms.advance(); {
@@ -126,40 +137,46 @@ func (s *Segment) NewImpactMaps(checkpoint func() error) (*ImpactMaps, error) {
 	})
 }
 
+func (m *impactMapper) computeImpact(row chunkRow, frequency uint32) byte {
+	saturation := &m.segment.saturations.Chunk
+	return saturation.computeImpact(float32(frequency) * saturation.getDensity(uint32(row.getLength())))
+}
+
+// getImpact is computeImpact, mostly from a table.
+func (m *impactMapper) getImpact(row chunkRow, frequency uint32) byte {
+	if byFrequency := &m.impacts[row&maxLengthCode]; frequency < uint32(len(byFrequency)) {
+		return byFrequency[frequency]
+	}
+	return m.computeImpact(row, frequency)
+}
+
+// mapChunks rewrites the impacts of a chunk and of the previous one for each position, so that no branch depends on where a chunk ends.
 func (m *impactMapper) mapChunks(p *Postings) *ImpactMap {
-	b, frequencies, words, saturation := &m.batch, m.frequencies, m.chunkBits, &m.segment.saturations.Chunk
+	b, impacts, maxImpact := &m.batch, m.chunkImpacts, p.MaxImpacts.Chunk
 	m.positions = p.AppendRange(m.positions[:0], 0, m.segment.GetPositionCount())
+	var lastChunk, frequency, previousFrequency uint32
 	for positions := range slices.Chunk(m.positions, sumBatchSize) {
 		b.locatePositions(m.table, copy(b.positions[:], positions))
 		for i, position := range positions {
-			chunk, row := b.chunks[i], b.rows[i][1]
-			isInPrevious := uint32(-maskBelow(row.getOffset(position), row.getOverlap()))
-			frequencies[chunk]++
-			frequencies[chunk-1] += isInPrevious
-			words[chunk/64] |= 1 << (chunk % 64)
-			words[(chunk-1)/64] |= uint64(isInPrevious) << ((chunk - 1) % 64)
+			chunk, rows := b.chunks[i], b.rows[i]
+			isSame, isSameOrNext := uint32(maskBelow(chunk, lastChunk+1)), uint32(maskBelow(chunk, lastChunk+2))
+			previousFrequency = previousFrequency&isSame | frequency&isSameOrNext&^isSame
+			previousFrequency -= uint32(maskBelow(rows[1].getOffset(position), rows[1].getOverlap()))
+			lastChunk, frequency = chunk, frequency&isSame+1
+			impacts[chunk-1], impacts[chunk] = min(m.getImpact(rows[0], previousFrequency), maxImpact), min(m.getImpact(rows[1], frequency), maxImpact)
 		}
 	}
-	return newImpactMap(words, func(chunk uint32) byte {
-		density := float32(int32(frequencies[chunk])) * m.densities[m.table.rows[chunk]&maxLengthCode]
-		frequencies[chunk] = 0
-		return min(saturation.computeImpact(density), p.MaxImpacts.Chunk)
-	})
+	return m.packImpacts(impacts)
 }
 
 func (m *impactMapper) mapTitles(p *Postings) *ImpactMap {
 	p.RequireImpacts()
-	width, impacts := p.Champions.impactWidth, m.positions[:0]
-	for i := range p.Champions.GetCount() {
-		if document, champion := p.Champions.Get(i); getUint32(p.Champions.data, i)>>width%(1<<width) != 0 {
-			m.titleBits[document/64] |= 1 << (document % 64)
-			impacts = append(impacts, uint32(champion.Title))
+	for i, width := 0, p.Champions.impactWidth; i < p.Champions.GetCount(); i++ {
+		if document, impacts := p.Champions.Get(i); getUint32(p.Champions.data, i)>>width%(1<<width) != 0 {
+			m.titleImpacts[document] = impacts.Title
 		}
 	}
-	return newImpactMap(m.titleBits, func(uint32) (impact byte) {
-		impact, impacts = byte(impacts[0]), impacts[1:]
-		return impact
-	})
+	return m.packImpacts(m.titleImpacts)
 }
 
 // ImpactSummer adds up the maps of several terms, each times a scale.

@@ -19,3 +19,13 @@ func sumImpacts(sums []uint32, cursors []impactCursor) {
 		sumImpactsPortable(sums, cursors)
 	}
 }
+
+//go:noescape
+func packImpactBlockAVX512(block *[blockBitmapBytes + ImpactBlockSize]byte, impacts *[ImpactBlockSize]byte) int
+
+func packImpactBlock(block *[blockBitmapBytes + ImpactBlockSize]byte, impacts *[ImpactBlockSize]byte) int {
+	if hasAVX512VBMI2 {
+		return packImpactBlockAVX512(block, impacts)
+	}
+	return packImpactBlockPortable(block, impacts)
+}

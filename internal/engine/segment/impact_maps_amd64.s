@@ -96,3 +96,27 @@ cursor:
 	JGT  block
 	VZEROUPPER
 	RET
+
+// PACK_WORD compresses in a register, because a compressing store is slow on Zen 4.
+#define PACK_WORD(index) \
+	VMOVDQU64     (64*index)(SI), Z0 \
+	VPTESTMB      Z0, Z0, K1         \
+	VPCOMPRESSB.Z Z0, K1, Z1         \
+	KMOVQ         K1, AX             \
+	MOVQ          AX, (8*index)(DI)  \
+	VMOVDQU64     Z1, (DI)(BX*1)     \
+	POPCNTQ       AX, AX             \
+	ADDQ          AX, BX
+
+// func packImpactBlockAVX512(block *[blockBitmapBytes + ImpactBlockSize]byte, impacts *[ImpactBlockSize]byte) int
+TEXT ·packImpactBlockAVX512(SB), NOSPLIT, $0-24
+	MOVQ block+0(FP), DI
+	MOVQ impacts+8(FP), SI
+	MOVL $const_blockBitmapBytes, BX
+	PACK_WORD(0)
+	PACK_WORD(1)
+	PACK_WORD(2)
+	PACK_WORD(3)
+	MOVQ BX, ret+16(FP)
+	VZEROUPPER
+	RET

@@ -78,15 +78,18 @@ func TestImpactSumsEqualScaledImpacts(t *testing.T) {
 			var summer ImpactSummer
 			expected := make([]uint32, elementCount)
 			for range mapCount {
-				words, scale := make([]uint64, elementCount/64), maxScale*min(2*random.Float64(), 1)
-				for i := range words {
-					words[i] = [...]uint64{0, math.MaxUint64, random.Uint64(), random.Uint64() & random.Uint64()}[i%4]
+				impacts, scale := make([]byte, elementCount), maxScale*min(2*random.Float64(), 1)
+				for i := range impacts {
+					if random.IntN(4) < i/64%5 {
+						impacts[i] = byte(1 + random.IntN(MaxImpact))
+						expected[i] = min(expected[i]+uint32(float64(impacts[i])*math.Ceil(256*scale)/256)+1, MaxChunkSum)
+					}
 				}
-				summer.AddMap(newImpactMap(words, func(element uint32) byte {
-					impact := byte(1 + random.IntN(MaxImpact))
-					expected[element] = min(expected[element]+uint32(float64(impact)*math.Ceil(256*scale)/256)+1, MaxChunkSum)
-					return impact
-				}), scale)
+				var block [blockBitmapBytes + ImpactBlockSize]byte
+				size := packImpactBlockPortable(&block, (*[ImpactBlockSize]byte)(impacts))
+				packed := new(impactPacker).packImpacts(impacts)
+				require.Equal(t, block[:size], packed.blocks[:packed.offsets[1]])
+				summer.AddMap(packed, scale)
 			}
 			actual := slices.Repeat([]uint32{math.MaxUint32}, 3*ImpactBlockSize)
 			summer.SetSums(actual, ImpactBlockSize)

@@ -37,3 +37,7 @@ func (l *PositionList) decodePositions(values []uint32, bucket, first uint) {
 func getPositionsPerSeek() int { return portablePositionsPerSeek }
 
 func sumImpacts(sums []uint32, cursors []impactCursor) { sumImpactsPortable(sums, cursors) }
+
+func packImpactBlock(block *[blockBitmapBytes + ImpactBlockSize]byte, impacts *[ImpactBlockSize]byte) int {
+	return packImpactBlockPortable(block, impacts)
+}
