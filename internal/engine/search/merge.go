@@ -33,6 +33,8 @@ type Merge struct {
 	output  *member    // nil until Run has succeeded
 	numbers [][]uint32 // output number of each input's documents
 	scorer  *analysis.ScorerConfig
+	// IsDeferrable means that the merge has been planned for idle cycles.
+	IsDeferrable bool
 	// GetAudienceKey, if set before Run, orders the output's documents.
 	GetAudienceKey func(Ordinal) uint32
 }

@@ -53,39 +53,45 @@ func (x *Index) planCostBasedMerge() *Merge {
 	}
 	members := slices.DeleteFunc(slices.Clone(x.slots), func(m *member) bool { return m == nil || m.isMerging.Load() })
 	slices.SortFunc(members, func(left, right *member) int { return cmp.Compare(left.segment.GetSize(), right.segment.GetSize()) })
-	inputs := x.selectPaidInputs(members, lookupCount)
-	for first := 1; len(inputs) == 0 && first < len(members); first++ {
-		if members[first].estimateLiveBytes() >= x.maxMergeBytes/largeInputShare {
-			inputs = x.selectPaidInputs(members[first:], lookupCount)
+	for first, m := range members {
+		if first > 0 && !x.isLargeInput(m) {
+			continue
+		} else if merge := x.planPaidMerge(members[first:], lookupCount); merge != nil {
+			return merge
 		}
 	}
-	if len(inputs) == 0 {
-		x.lastCheckedLookupCount = lookupCount
-		return nil
-	}
-	merge := &Merge{}
-	for _, m := range inputs {
-		merge.addInput(m)
-	}
-	return merge
+	x.lastCheckedLookupCount = lookupCount
+	return nil
 }
 
-// selectPaidInputs returns the first of members, whose savings since they were added would have exceeded the cost of their merge by most.
-func (x *Index) selectPaidInputs(members []*member, lookupCount uint64) []*member {
+func (x *Index) isLargeInput(m *member) bool {
+	return m.estimateLiveBytes() >= x.maxMergeBytes/largeInputShare
+}
+
+// planPaidMerge returns the merge of the first of members whose savings since they were added would have exceeded its cost by most, or nil.
+func (x *Index) planPaidMerge(members []*member, lookupCount uint64) *Merge {
 	var byteCount, totalLookups, maxLookups, bestGain, bestCount int
+	var isBestLarge bool
 	for i, m := range members[:min(len(members), maxMergeInputs)] {
 		if byteCount += m.estimateLiveBytes(); byteCount > x.maxMergeBytes {
 			break
 		}
-		lookups := int(lookupCount - m.firstLookupCount)
+		lookups, bytesPerLookup := int(lookupCount-m.firstLookupCount), mergedBytesPerLookup
 		totalLookups, maxLookups = totalLookups+lookups, max(maxLookups, lookups)
-		bytesPerLookup := mergedBytesPerLookup
-		if members[0].estimateLiveBytes() >= x.maxMergeBytes/largeInputShare && byteCount > x.maxMergeBytes/largeOutputShare && 3*m.estimateLiveBytes() <= 2*byteCount {
+		isLarge := x.isLargeInput(members[0]) && byteCount > x.maxMergeBytes/largeOutputShare && 3*m.estimateLiveBytes() <= 2*byteCount
+		if isLarge {
 			bytesPerLookup = combinedBytesPerLookup
 		}
 		if gain := (totalLookups-maxLookups)*bytesPerLookup - byteCount - mergeOverheadBytes; gain > bestGain {
-			bestGain, bestCount = gain, i+1
+			bestGain, bestCount, isBestLarge = gain, i+1, isLarge
 		}
 	}
-	return members[:bestCount]
+	if bestCount == 0 {
+		return nil
+	}
+	merge := &Merge{IsDeferrable: isBestLarge}
+	for _, m := range members[:bestCount] {
+		merge.addInput(m)
+	}
+	return merge
 }

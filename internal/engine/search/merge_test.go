@@ -134,3 +134,25 @@ func TestSmallSegmentIsRewrittenOnlyInASparseIndex(t *testing.T) {
 	}
 	require.NotNil(t, index.PlanMerge())
 }
+
+func TestFewQueriesMakeOnlyBalancedLargeMergesDue(t *testing.T) {
+	builder, random := segment.NewBuilder(mustParseScheme(t, analysis.InitialSchemeJSON)), rand.New(rand.NewPCG(1, 1))
+	planMerge := func(documentCounts ...int) *Merge {
+		index, next, byteCount := NewIndex(), Ordinal(0), 0
+		for _, count := range documentCounts {
+			ordinals := make([]Ordinal, count)
+			for i := range ordinals {
+				ordinals[i], next = next, next+1
+			}
+			byteCount += addDocuments(index, builder, random, ordinals...).GetSize()
+		}
+		index.maxMergeBytes = 2 * byteCount
+		require.Nil(t, index.PlanMerge())
+		index.lookups.count.Add(uint64(byteCount+mergeOverheadBytes)/combinedBytesPerLookup + 1)
+		return index.PlanMerge()
+	}
+	merge := planMerge(1, 500, 500, 500)
+	require.Len(t, merge.inputs, 3)
+	require.True(t, merge.IsDeferrable)
+	require.Nil(t, planMerge(100, 1000))
+}

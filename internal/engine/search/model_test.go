@@ -184,7 +184,12 @@ func (s modelState) checkQueries(t *testing.T, random *rand.Rand, queryCount int
 		documents, byID[document.ID] = append(documents, document.Document), document
 	}
 	referenceIndex, fresh := reference.NewIndex(s.scheme, documents), buildIndex(s.scheme, documents...).GetView()
-	for range queryCount {
+	for i := range queryCount {
+		for _, view := range s.views {
+			for j := 0; i == queryCount/2 && j < len(view.segments); j++ {
+				require.NoError(t, view.segments[j].deriveImpactMaps(t.Context().Err))
+			}
+		}
 		text, matchAny, modulus := generateQuery(random), random.IntN(2) == 0, selectOne[uint64](random, 1, 1, 2, 30)
 		query, description := parser.ParseQuery(s.scheme, text, matchAny), fmt.Sprintf("query=%q, matchAny=%t", text, matchAny)
 		minWordCount := selectOne(random, 0, 0, 0, 1, 2, 5)

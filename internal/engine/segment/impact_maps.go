@@ -13,8 +13,8 @@ const (
 	ImpactBlockSize  = 256
 	blockBitmapBytes = ImpactBlockSize / 8
 	// A term has a map of chunks if it is in one of mappedChunkShare or more. A rarer one costs less to sum from its positions.
-	// If it is in over half of them, its weight is so low that levels bound it well enough.
-	mappedChunkShare = 64
+	// If it is in over a third of them, its weight is so low that levels bound it well enough.
+	mappedChunkShare = 32
 	// A term has a map of titles if it has a title, and one document in mappedTitleShare or more is its champion.
 	mappedTitleShare = 128
 	// MaxImpactScale is the highest sum that one step of an impact can stand for.
@@ -83,7 +83,7 @@ func (m *ImpactMaps) FindTerm(term Term) (chunks, titles *ImpactMap) {
 
 // NeedsChunkMap reports whether ImpactMaps have a map of chunks for a term of s.
 func (s *Segment) NeedsChunkMap(p *Postings) bool {
-	return p.GetCount() >= minRankedCount && p.Counts.Chunks*mappedChunkShare >= s.totals.Chunks && 2*p.Counts.Chunks <= s.totals.Chunks
+	return p.GetCount() >= minRankedCount && p.Counts.Chunks*mappedChunkShare >= s.totals.Chunks && 3*p.Counts.Chunks <= s.totals.Chunks
 }
 
 // impactMapper holds the buffers for deriving the maps of one segment.

@@ -48,7 +48,9 @@ func (o *orgIndex) startMerges(mayRun bool) {
 }
 
 // isIdleMerge selects the merges that run one at a time on a node, on the cycles that all other work leaves.
-func isIdleMerge(merge *search.Merge) bool { return merge.GetInputBytes() > minIdleMergeBytes }
+func isIdleMerge(merge *search.Merge) bool {
+	return merge.IsDeferrable || merge.GetInputBytes() > minIdleMergeBytes
+}
 
 // queueMerge does not wait for the end of a pause, which would keep deleted files open until then.
 func (o *orgIndex) queueMerge(merge *search.Merge, pinned *fileVersion) {
@@ -89,8 +91,8 @@ func (o *orgIndex) queueIdleMerge(reserved *search.Merge) {
 func (o *orgIndex) startMergesForQueries() {
 	if published := o.published.Load(); published.isComplete && published.index.ClaimMergeCheck() {
 		o.owner.submitJob(job{class: mergeClass, flow: o.org.Name, run: func() { o.startMerges(true) }})
-		// The maps take up to two thirds of the size of their segments, and must leave room for a further generation.
-		if memory := o.owner.indexer.Pressure.GetState().Memory; memory.CacheLimitBytes/2 > memory.CacheBytes && published.index.ClaimDerivation() {
+		// The maps take up to half of the size of their segments, and must leave room for a further generation.
+		if memory := o.owner.indexer.Pressure.GetState().Memory; memory.CacheLimitBytes/2 >= memory.CacheBytes && published.index.ClaimDerivation() {
 			o.owner.submitJob(job{class: idleMergeClass, flow: o.org.Name, run: o.deriveImpactMaps})
 		}
 	}

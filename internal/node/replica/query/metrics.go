@@ -21,7 +21,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	}, []string{"phase"})
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "genswitch_node_chunk_cache_bytes",
-		Help: "Memory of the chunk tables that searches of many terms have derived.",
+		Help: "Memory of the chunk tables and impact maps that searches of many terms have derived.",
 	}, func() float64 { return float64(search.GetChunkCacheBytes()) })
 	return &Metrics{
 		phases.WithLabelValues("barrier"), phases.WithLabelValues("index"), phases.WithLabelValues("slot"), phases.WithLabelValues("run"),
