@@ -99,18 +99,23 @@ type impactMapper struct {
 	impacts [maxLengthCode + 1][8]byte
 }
 
-// NewImpactMaps derives the maps of s. It calls checkpoint after each term, and stops at its first error. A damaged segment
-// causes a *CorruptionError.
-func (s *Segment) NewImpactMaps(checkpoint func() error) (*ImpactMaps, error) {
-	maps, m := &ImpactMaps{byTerm: map[Term]termMaps{}}, &impactMapper{segment: s}
+func newImpactMapper(s *Segment) *impactMapper {
+	m := &impactMapper{segment: s, table: s.NewChunkTable()}
+	m.chunkImpacts, m.titleImpacts = make([]byte, len(m.table.rows)|(ImpactBlockSize-1)+1), make([]byte, s.documents.count|(ImpactBlockSize-1)+1)
 	for code := range m.impacts {
 		for frequency := range m.impacts[code] {
 			m.impacts[code][frequency] = m.computeImpact(chunkRow(code), uint32(frequency))
 		}
 	}
+	return m
+}
+
+// NewImpactMaps derives the maps of s. It calls checkpoint after each term, and stops at its first error. A damaged segment
+// causes a *CorruptionError.
+func (s *Segment) NewImpactMaps(checkpoint func() error) (*ImpactMaps, error) {
+	maps := &ImpactMaps{byTerm: map[Term]termMaps{}}
 	return maps, s.Read(func() error {
-		m.table = s.NewChunkTable()
-		m.chunkImpacts, m.titleImpacts = make([]byte, len(m.table.rows)|(ImpactBlockSize-1)+1), make([]byte, s.documents.count|(ImpactBlockSize-1)+1)
+		m := newImpactMapper(s)
 		s.blocks.Require(s.dictionary.entries)
 		var postings Postings
 		for terms := (termIterator{dictionary: &s.dictionary}); terms.advance(); {

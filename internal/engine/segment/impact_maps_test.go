@@ -23,35 +23,26 @@ func listImpacts(m *ImpactMap) []uint32 {
 }
 
 func TestImpactMapsBoundEveryChunkAndTitleTightly(t *testing.T) {
-	visitSegments(t, func(t *testing.T, s *Segment, table *ChunkTable, _ []Postings) {
-		maps, err := s.NewImpactMaps(t.Context().Err)
-		require.NoError(t, err)
+	visitSegments(t, func(t *testing.T, s *Segment, table *ChunkTable, terms []Postings) {
 		var layout Layout
 		var boundTotal, impactTotal, titleCount uint32
-		for location, found := range maps.byTerm {
-			var term Postings
-			term.Reset(s, location)
-			var chunkImpacts, titleImpacts []uint32
-			if found.chunks != nil {
-				chunkImpacts = listImpacts(found.chunks)
+		mapper := newImpactMapper(s)
+		for _, term := range terms {
+			if term.GetCount() < minRankedCount {
+				continue
 			}
+			chunkImpacts, titleImpacts := listImpacts(mapper.mapChunks(&term)), listImpacts(mapper.mapTitles(&term))
 			for _, impact := range chunkImpacts {
 				boundTotal += impact
-			}
-			if found.titles != nil {
-				titleImpacts = listImpacts(found.titles)
 			}
 			for document := range uint32(s.GetDocumentCount()) {
 				layout.Reset(s, document)
 				frequency, body := layout.CutTitle(term.AppendRange(nil, s.GetStart(document), s.GetStart(document+1)))
-				if title := &s.saturations.Title; found.titles != nil {
-					expected := title.computeImpact(float32(frequency) * title.getDensity(max(layout.TitleLength, 1)))
-					require.EqualValues(t, expected, titleImpacts[document], "document=%d", document)
-					titleCount += frequency
+				title := &s.saturations.Title
+				if expected := title.computeImpact(float32(frequency) * title.getDensity(max(layout.TitleLength, 1))); uint32(expected) != titleImpacts[document] {
+					t.Fatalf("document=%d: title impact=%d, expected %d", document, titleImpacts[document], expected)
 				}
-				if found.chunks == nil {
-					continue
-				}
+				titleCount += frequency
 				chunk := table.GetFirstChunk(document)
 				for _, actual := range layout.ComputeChunkFrequencies(body) {
 					start, _ := layout.GetPositionRange(actual.Chunk)
