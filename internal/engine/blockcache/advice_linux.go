@@ -43,3 +43,6 @@ func populatePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_POPULATE_WR
 func splitHugePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_COLD) }
 
 func freePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_DONTNEED) }
+
+// markPagesReclaimable makes pages count as available memory. The kernel discards them when it needs memory.
+func markPagesReclaimable(pages []byte) { _ = unix.Madvise(pages, unix.MADV_FREE) }

@@ -13,6 +13,7 @@ func dropPageCache(*os.File, int, int)  {}
 func startReadahead(*os.File, int, int) {}
 func adviseHugePages([]byte, bool)      {}
 func populatePages([]byte)              {}
+func markPagesReclaimable([]byte)       {}
 func splitHugePages([]byte)             {}
 
 func freePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_FREE) } // It fails only for invalid arguments.

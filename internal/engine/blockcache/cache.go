@@ -36,6 +36,8 @@ var ErrFull = apierror.New(apierror.Overloaded, "the index cache is full of bloc
 
 // Cache bounds the resident blocks of its files. It is safe for concurrent use.
 type Cache struct {
+	// Reserve gives up a page for each that Preload takes. The limit does not count it.
+	Reserve    PageReserve
 	blockShift uint
 
 	limitBytes, residentBytes  atomic.Int64

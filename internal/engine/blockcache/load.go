@@ -144,6 +144,7 @@ func (f *File) Preload(waitForBudget func(byteCount int) error) (bool, error) {
 				return false, err
 			}
 		}
+		f.cache.Reserve.Release(int64(len(f.getBlockBytes(first, end))))
 		if _, err := f.loadBlocks(first, end); err != nil {
 			return false, err
 		}

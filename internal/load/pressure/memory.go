@@ -15,14 +15,28 @@ const memoryBytesPerCore = 256 << 20
 // memoryDomain is the machine, or a cgroup of the process that has a lower limit.
 type memoryDomain struct {
 	limitBytes int64
-	// readAvailableBytes returns what is free or in the page cache. It is nil on a system without /proc.
-	readAvailableBytes func() int64
+	// readAvailableBytes returns what is free or in the page cache. Both functions are nil on a system without /proc.
+	readAvailableBytes, readFreeBytes func() int64
 }
 
 var getMemoryDomains = sync.OnceValue(func() []memoryDomain { return findMemoryDomains("/") })
 
 // GetMemoryLimit returns the least of the machine's memory and the limits of the process's cgroups, as they were at its first call.
 func GetMemoryLimit() int64 { return getLowestLimit(getMemoryDomains()) }
+
+// ReadUnusedBytes returns the memory that the process can take without evicting any of the page cache. It may be negative.
+func ReadUnusedBytes() int64 { return readUnusedBytes(getMemoryDomains()) }
+
+func readUnusedBytes(domains []memoryDomain) int64 {
+	unusedBytes := int64(math.MaxInt64)
+	for _, domain := range domains {
+		if domain.readFreeBytes == nil {
+			return 0
+		}
+		unusedBytes = min(unusedBytes, domain.readFreeBytes()-max(domain.limitBytes/reserveDivisor, minReserveBytes))
+	}
+	return unusedBytes
+}
 
 // GetBudgetCoreCount returns the factor of the memory budgets that grow with the cores: GetCoreCount, or less under a low memory limit.
 func GetBudgetCoreCount() int { return computeBudgetCoreCount(GetMemoryLimit(), GetCoreCount()) }
@@ -56,7 +70,7 @@ func findMemoryDomains(root string) []memoryDomain {
 		domains = append(domains, memoryDomain{limitBytes, func() int64 {
 			cachedBytes := readCounters(filepath.Join(directory, "memory.stat"), prefix+"active_file ", prefix+"inactive_file ")
 			return limitBytes - max(readCounters(filepath.Join(directory, usageName), "")-cachedBytes, 0)
-		}})
+		}, func() int64 { return limitBytes - readCounters(filepath.Join(directory, usageName), "") }})
 	}
 	return domains
 }
@@ -79,7 +93,9 @@ func readCounters(path string, labels ...string) (sum int64) {
 func findMachineMemory(root string) memoryDomain {
 	path := filepath.Join(root, "proc/meminfo")
 	if totalKiB := readCounters(path, "MemTotal:"); totalKiB > 0 {
-		return memoryDomain{totalKiB << 10, func() int64 { return readCounters(path, "MemAvailable:") << 10 }}
+		return memoryDomain{
+			totalKiB << 10, func() int64 { return readCounters(path, "MemAvailable:") << 10 }, func() int64 { return readCounters(path, "MemFree:") << 10 },
+		}
 	}
 	return memoryDomain{limitBytes: math.MaxInt64}
 }

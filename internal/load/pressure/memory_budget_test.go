@@ -34,7 +34,7 @@ func TestWorkersFitBesideTheCacheAndOtherMemoryShrinksIt(t *testing.T) {
 	for limitBytes, expectedWorkerLimit := range map[int64]int{960 << 20: 1, 32 << 30: 8} {
 		cache, otherBytes := new(fullCache), int64(400<<20)
 		readAvailableBytes := func() int64 { return limitBytes - otherBytes - cache.residentBytes }
-		c := newMemoryController(cache, memoryDomain{limitBytes, readAvailableBytes})
+		c := newMemoryController(cache, memoryDomain{limitBytes: limitBytes, readAvailableBytes: readAvailableBytes})
 		allocateBytes := func(byteCount int64) State {
 			otherBytes += byteCount
 			for range 100 {

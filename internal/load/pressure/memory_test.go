@@ -61,5 +61,7 @@ func TestAvailableMemoryIncludesThePageCache(t *testing.T) {
 		require.Len(t, domains, 2)
 		require.EqualValues(t, 3072, domains[0].readAvailableBytes())
 		require.EqualValues(t, 430, domains[1].readAvailableBytes())
+		require.EqualValues(t, 1024-minReserveBytes, readUnusedBytes(domains[:1]))
+		require.EqualValues(t, 100-minReserveBytes, readUnusedBytes(domains))
 	}
 }

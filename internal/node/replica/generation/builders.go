@@ -94,6 +94,9 @@ func (x *Indexer) runWorker(priority builder.Priority, schemeKey string, use fun
 	key := string(priority) + schemeKey
 	worker, found := x.workers.takeItem(key)
 	if !found {
+		if priority == builder.IdlePriority && x.isScanning() {
+			x.cache.Reserve.Release(pressure.GetWorkerBytes() / workerReserveDivisor)
+		}
 		if worker, err = builder.StartWorker(priority); err != nil {
 			return errors.Join(errNoWorker, err)
 		}

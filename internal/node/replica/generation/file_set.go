@@ -23,7 +23,8 @@ const (
 	// Freeing a file's blocks costs the disk about as much as writing 1/deletionCostDivisor of them.
 	deletionCostDivisor = 8
 	// A virtual machine that frees gigabytes of memory at once stalls its network for up to 100 ms at a time (journal/search-load.md).
-	releasedBytesPerSecond = 64 << 20
+	// The page reserve grows at the same rate, and so takes over the pages of a dropped generation.
+	memoryBytesPerSecond = 64 << 20
 )
 
 // storedFile is an open segment file. It is immutable.
@@ -101,7 +102,7 @@ func (x *Indexer) releaseFile(removed *storedFile) {
 		}
 		// Blocks that the cache has evicted meanwhile cause no wait, which bounds the queue.
 		if state := x.Pressure.GetState(); state.HasSearches && !state.IsPaging {
-			ctxtime.TrySleep(x.context, time.Duration(byteCount)*time.Second/releasedBytesPerSecond)
+			ctxtime.TrySleep(x.context, time.Duration(byteCount)*time.Second/memoryBytesPerSecond)
 		}
 	}})
 }
