@@ -1,7 +1,6 @@
 package generation
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -75,11 +74,18 @@ func (o *orgIndex) findDocuments(loaded *segment.Segment, yielder *pressure.Yiel
 	documents := make([]currentDocument, loaded.GetDocumentCount())
 	loaded.PrefetchIdentities()
 	err := loaded.ReadTable(func() {
-		for _, i := range orderLookups(loaded, yielder != nil) {
-			yielder.Yield()
-			ordinal, entry, found := o.org.FindDocument(loaded.GetKeyHash(i), keyspace.Timestamp(loaded.GetTextTimestamp(i)))
-			if found && !o.isOmitted(ordinal) {
-				documents[i] = currentDocument{ordinal, entry.TextBytes, entry.TextTimestamp}
+		var buffer [catalog.MaxLookupCount]catalog.Lookup
+		for first := 0; first < len(documents); first += len(buffer) {
+			lookups := buffer[:min(len(buffer), len(documents)-first)]
+			for i := range lookups {
+				yielder.Yield()
+				lookups[i] = catalog.Lookup{DocumentHash: loaded.GetKeyHash(first + i), TextTimestamp: keyspace.Timestamp(loaded.GetTextTimestamp(first + i))}
+			}
+			o.org.FindDocuments(lookups)
+			for i, lookup := range lookups {
+				if lookup.IsFound && !o.isOmitted(lookup.Ordinal) {
+					documents[first+i] = currentDocument{lookup.Ordinal, lookup.TextBytes, lookup.TextTimestamp}
+				}
 			}
 		}
 	})
@@ -93,19 +99,6 @@ func (o *orgIndex) findDocuments(loaded *segment.Segment, yielder *pressure.Yiel
 		loaded.PrefetchTable()
 	}
 	return documents
-}
-
-// orderLookups returns the numbers of the documents of loaded. A catalog that has followed the log has most ordinals in the order of
-// their timestamps, and finds the next one without its index. One that a restart has just loaded gains nothing from that order.
-func orderLookups(loaded *segment.Segment, followsTimestamps bool) []int {
-	numbers := make([]int, loaded.GetDocumentCount())
-	for i := range numbers {
-		numbers[i] = i
-	}
-	if followsTimestamps {
-		slices.SortFunc(numbers, func(a, b int) int { return cmp.Compare(loaded.GetTextTimestamp(a), loaded.GetTextTimestamp(b)) })
-	}
-	return numbers
 }
 
 // attachSegment adds those documents of a segment that are current and not yet indexed. It does

@@ -207,8 +207,10 @@ func computeUnitCosts(units []*unit) []int64 {
 func (p unitPart) listTexts(freeBytes *int64) []store.HintedText {
 	view, texts, order := p.org.GetDocuments(), make([]store.HintedText, 0, len(p.ordinals)), make([]uint64, 0, len(p.ordinals))
 	var yielder pressure.Yielder
-	for _, ordinal := range p.ordinals {
-		yielder.Yield()
+	for i, ordinal := range p.ordinals {
+		if yielder.Yield(); i%catalog.MaxLookupCount == 0 {
+			catalog.PrefetchDocuments(view, p.ordinals[i:min(i+catalog.MaxLookupCount, len(p.ordinals))])
+		}
 		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && *freeBytes > 0 {
 			order = append(order, uint64(view.GetAudienceKey(ordinal))<<32|uint64(len(texts)))
 			texts = append(texts, store.HintedText{Key: view.GetTextKey(entry), Hint: p.org.GetCatalog().GetTextHint(ordinal, entry.TextTimestamp)})
