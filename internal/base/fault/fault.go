@@ -66,3 +66,12 @@ const KeepChangedRows Bug = "keep-changed-rows"
 
 // SkipStagedSync makes the recipient of a manifest accept it before the fetched texts and its own rows are durable.
 const SkipStagedSync Bug = "skip-staged-sync"
+
+// StarveWorkers keeps a node from claiming the units of a build for itself, so it delegates them.
+const StarveWorkers Bug = "starve-workers"
+
+// IgnoreRemoteScheme makes a node index the units that others delegate to it with the first preset.
+const IgnoreRemoteScheme Bug = "ignore-remote-scheme"
+
+// KeepRemoteFiles makes a node keep the files of the units that others have delegated to it.
+const KeepRemoteFiles Bug = "keep-remote-files"

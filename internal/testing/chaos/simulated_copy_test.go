@@ -117,14 +117,29 @@ func (s *copyScript) checkFiles() error {
 		if staged := s.listStagedFiles(); len(staged) > 0 {
 			return fmt.Errorf("the staged files are %v", staged)
 		}
-		for _, file := range listFiles(s.recipient.DataDirectory, "") {
-			if content, _ := os.ReadFile(file.path); s.isErased && bytes.Contains(content, []byte(s.secret)) {
-				time.Sleep(time.Second)
-				return fmt.Errorf("%s has an erased text", file.path)
-			}
-		}
-		return nil
+		return s.checkErasedText(s.recipient)
 	})
+}
+
+// findSecret returns the path of a file below directory that has the secret, or "".
+func (s *copyScript) findSecret(directory string) string {
+	for _, file := range listFiles(directory, "") {
+		if content, _ := os.ReadFile(file.path); bytes.Contains(content, []byte(s.secret)) {
+			return file.path
+		}
+	}
+	return ""
+}
+
+// checkErasedText sleeps before it fails, since each call reads all files of nodes.
+func (s *copyScript) checkErasedText(nodes ...process) error {
+	for _, node := range nodes {
+		if path := s.findSecret(node.DataDirectory); s.isErased && path != "" {
+			time.Sleep(time.Second)
+			return fmt.Errorf("%s has an erased text", path)
+		}
+	}
+	return nil
 }
 
 // searchRecipient cuts the routers off from the other nodes.

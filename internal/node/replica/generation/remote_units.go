@@ -6,7 +6,9 @@ import (
 	"io"
 	"strconv"
 
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/build"
@@ -40,7 +42,12 @@ func (x *Indexer) getRemoteDirectory() string { return x.FS.PathJoin(x.Directory
 // buildRemoteFile neither syncs the file nor loads it into the cache.
 func (x *Indexer) buildRemoteFile(ctx context.Context, scheme []byte, unitBytes int64, texts builder.TextSource, use func(build.File)) (err error) {
 	path := x.FS.PathJoin(x.getRemoteDirectory(), strconv.FormatUint(x.remoteFileCount.Add(1), 10))
-	defer func() { err = errors.Join(err, x.FS.RemoveAll(path)) }()
+	if !fault.IsInjected(fault.KeepRemoteFiles) {
+		defer func() { err = errors.Join(err, x.FS.RemoveAll(path)) }()
+	}
+	if fault.IsInjected(fault.IgnoreRemoteScheme) {
+		scheme = []byte(analysis.Presets[0].SchemeJSON)
+	}
 	err = x.writeIfAllowed(int(build.UnitSpaceFactor*unitBytes), diskspace.Usage.AllowsEdits, func() (err error) {
 		if err := x.FS.MkdirAll(x.getRemoteDirectory(), 0o700); err != nil {
 			return err
