@@ -97,7 +97,7 @@ func (s *tableService) startAttempts(ctx context.Context, attempts *sync.WaitGro
 		}
 		for _, table := range s.listTables(current, current.generations) {
 			isLeader := group.GetStatus().IsLeader
-			if !isLeader && table.Current != nil || !table.IsDue(scansDocuments) || !table.CanBuild() {
+			if !isLeader && table.Current != nil || !table.IsDue(scansDocuments) || !table.CanBuild(isLeader) {
 				continue
 			}
 			if isDue[table.Key] = true; s.claimAttempt(table.Key, isLeader) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/build"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
@@ -70,6 +71,7 @@ func (ix *Index) startScan() {
 	views := map[*orgIndex]*catalog.View{}
 	for _, o := range scanned {
 		views[o] = o.getDocumentsInScope()
+		o.scanRevision = views[o].TextRevision
 	}
 	ix.running.Go(func() {
 		if ix.bulk.runPasses(ix.context, views); ix.context.Err() == nil {
@@ -85,6 +87,15 @@ func (ix *Index) startScan() {
 		}
 		ix.bulk.ReleaseUnits()
 	})
+}
+
+// GetScannedRevision returns the text revision at which the bulk scan has taken org, once PinIndex has all of its units. That is well
+// before the end of the scan for a large organization, whose units come first.
+func (ix *Index) GetScannedRevision(org *catalog.Org) (revision keyspace.Timestamp, isScanned bool) {
+	if o := ix.getOrgIndex(org); ix.bulk.HasAttachedUnits(o) {
+		return o.scanRevision, true
+	}
+	return 0, false
 }
 
 // runPasses empties views, which would keep superseded parts of the catalog in memory.

@@ -242,6 +242,24 @@ func TestBuildEndsWhenIdlePriorityGetsNoCPU(t *testing.T) {
 	buildOnReplicas(false, set.replicas...)
 }
 
+func TestOrganizationIsScannedOnceAllOfItsUnitsAreAttached(t *testing.T) {
+	f := newReplicaSet(t, 1, 400).replicas[0]
+	f.occupyClasses(catchUpPersistClass)
+	building, scannedOrg := newSettings(false), f.catalog.GetOrg(org)
+	building.Ready = false
+	f.index.SetSettings(building)
+	f.waitUntil("the organization is scanned", func() bool {
+		_, isScanned := f.index.GetScannedRevision(scannedOrg)
+		return isScanned
+	})
+	view := f.index.PinIndex(scannedOrg)
+	defer view.Release()
+	revision, _ := f.index.GetScannedRevision(scannedOrg)
+	require.EqualValues(t, scannedOrg.GetView().Size.DocumentCount, view.Index.CountDocuments())
+	require.Equal(t, scannedOrg.GetView().TextRevision, revision)
+	require.False(t, f.index.GetStatus().Built)
+}
+
 func TestReadersCopyFromEachOther(t *testing.T) {
 	set := newReplicaSet(t, 8, 100)
 	set.readerCount = 7

@@ -113,9 +113,14 @@ func (t *Table) isObsolete() bool {
 	return t.index == nil || 2*t.view.Size.DocumentCount < t.minDocumentCount
 }
 
-// CanBuild is false while the replica's index is being scanned or is paused.
-func (t *Table) CanBuild() bool {
-	return t.isObsolete() || !t.index.GetSettings().Paused && t.index.GetStatus().Built
+// CanBuild is false while the replica's index is paused or being scanned. A leader builds a missing table as soon as the scan has
+// attached the organization's units, so the end of a build need not wait for it.
+func (t *Table) CanBuild(isLeader bool) bool {
+	if t.isObsolete() {
+		return true
+	}
+	_, isScanned := t.index.GetScannedRevision(t.org)
+	return !t.index.GetSettings().Paused && (isLeader && isScanned && t.Current == nil || t.index.GetStatus().Built)
 }
 
 // BuildOperation returns the operation that writes a new table in place of t, or that removes t.
@@ -130,8 +135,19 @@ func (t *Table) BuildOperation(ctx context.Context) (_ *pb.Operation, err error)
 	return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_STATISTICS_TABLE, Org: t.Org, Version: int64(t.Current.GetId()), StatisticsTable: table}, nil
 }
 
+// pinIndex also returns the text revision from which changes count as drift.
+func (t *Table) pinIndex(ctx context.Context) (view generation.View, revision keyspace.Timestamp, err error) {
+	if revision, isScanned := t.index.GetScannedRevision(t.org); isScanned && !t.index.GetStatus().Built {
+		return t.index.PinIndex(t.org), revision, nil
+	}
+	if view, err = t.index.PinView(ctx, t.Org, indexTimeout); err == nil {
+		revision = view.Catalog.TextRevision
+	}
+	return view, revision, err
+}
+
 func (t *Table) sampleIndex(ctx context.Context) (*pb.StatisticsTable, error) {
-	view, err := t.index.PinView(ctx, t.Org, indexTimeout)
+	view, revision, err := t.pinIndex(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -147,7 +163,7 @@ func (t *Table) sampleIndex(ctx context.Context) (*pb.StatisticsTable, error) {
 		t.index.ReportIndexError(t.org, err)
 		return nil, err
 	}
-	table.TextRevision = uint64(view.Catalog.TextRevision)
+	table.TextRevision = uint64(revision)
 	return table, nil
 }
 

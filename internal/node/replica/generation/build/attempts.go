@@ -136,7 +136,9 @@ func (a *unitAttempts) indexUnit(source NodeID) (err error) {
 	if close(a.unit.obtained); file == nil {
 		return err
 	}
-	return a.Target.AttachFile(file)
+	err = a.Target.AttachFile(file)
+	a.unit.isAttached.Store(err == nil)
+	return err
 }
 
 func (a *unitAttempts) obtainFile(source NodeID) (File, error) {

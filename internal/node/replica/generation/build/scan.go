@@ -79,6 +79,8 @@ type Scan struct {
 
 	mutex sync.Mutex
 	units map[UnitID]*unit
+	// orgUnits holds those of units that have documents of an organization.
+	orgUnits map[Org][]*unit
 	// builders is who builds each unit, as far as this replica knows. The leader's decides.
 	builders map[UnitID]NodeID
 }
@@ -94,8 +96,8 @@ type unit struct {
 	// isShared means that the partition's other replicas plan the same unit.
 	isShared bool
 	// mayBeIndexed means that files from before the scan may hold the unit's documents.
-	mayBeIndexed             bool
-	isBuiltHere, isDelegated atomic.Bool
+	mayBeIndexed                         bool
+	isBuiltHere, isDelegated, isAttached atomic.Bool
 	// receivingCount is the number of copies of the file that are arriving or complete.
 	receivingCount atomic.Int32
 	sends          unitSends
@@ -176,10 +178,20 @@ func (p *Pass) ListMissingTexts() map[string]MissingTexts {
 func (s *Scan) PublishUnits(pass *Pass, mayBeIndexed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.units = map[UnitID]*unit{}
+	s.units, s.orgUnits = map[UnitID]*unit{}, map[Org][]*unit{}
 	for _, shared := range pass.units {
 		shared.isShared, shared.mayBeIndexed, s.units[shared.id] = true, mayBeIndexed, shared
+		for _, part := range shared.parts {
+			s.orgUnits[part.org] = append(s.orgUnits[part.org], shared)
+		}
 	}
+}
+
+// HasAttachedUnits reports whether published units hold documents of org, and the Target has been given the file of each.
+func (s *Scan) HasAttachedUnits(org Org) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.orgUnits[org]) > 0 && !slices.ContainsFunc(s.orgUnits[org], func(u *unit) bool { return !u.isAttached.Load() })
 }
 
 // RunPass returns the cost of pass, once each unit is built, copied or given up.
@@ -217,6 +229,6 @@ func (s *Scan) CountUnits() (builtCount, obtainedCount, unitCount int) {
 func (s *Scan) ReleaseUnits() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.units = nil
+	s.units, s.orgUnits = nil, nil
 	clear(s.builders)
 }
