@@ -41,7 +41,7 @@ var (
 	diskGauge           = describeMetric("node_disk_build_bytes", "Disk space that builds may still use. At 0 they pause.")
 	pagingGauge         = describeMetric("node_paging", "1 while searches read their indexes from the disk, and for 30 s after that.")
 	unsyncedGauge       = describeMetric("node_unsynced_index_bytes", "Index files of builds and moves that are in use and wait for the disk.")
-	cacheGauge          = describeMetric("node_index_cache_bytes", "Index blocks in memory.")
+	cacheGauge          = describeMetric("node_index_cache_bytes", "Index blocks in memory, and the reclaimable pages that are prepared for the next build.")
 	cacheLimitGauge     = describeMetric("node_index_cache_limit_bytes", "Memory that index blocks may take now.")
 	cacheMissCounter    = describeMetric("node_index_cache_misses_total", "Reads of index blocks that a search or an edit has waited for.")
 	cacheHitCounter     = describeMetric("node_index_cache_hits_total", "Accesses to partly cached index files that needed no disk read, estimated from a sample.")
@@ -198,7 +198,7 @@ func (c *stateCollector) collectNode(ctx context.Context, sink metricSink, curre
 	}
 	sink.emitGauge(pagingGauge, paging)
 	sink.emitGauge(unsyncedGauge, float64(c.replicas.GetUnsyncedIndexBytes()))
-	sink.emitGauge(cacheGauge, float64(load.Memory.CacheBytes))
+	sink.emitGauge(cacheGauge, float64(load.Memory.CacheBytes+c.replicas.GetPageReserveBytes()))
 	sink.emitGauge(cacheLimitGauge, float64(load.Memory.CacheLimitBytes))
 	sink <- prometheus.MustNewConstMetric(cacheHitCounter, prometheus.CounterValue, float64(load.Memory.CacheHitCount))
 	sink <- prometheus.MustNewConstMetric(cacheMissCounter, prometheus.CounterValue, float64(load.Memory.CacheMissCount))

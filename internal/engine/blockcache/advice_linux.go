@@ -45,4 +45,4 @@ func splitHugePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_COLD) }
 func freePages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_DONTNEED) }
 
 // markPagesReclaimable makes pages count as available memory. The kernel discards them when it needs memory.
-func markPagesReclaimable(pages []byte) { _ = unix.Madvise(pages, unix.MADV_FREE) }
+func markPagesReclaimable(pages []byte) error { return unix.Madvise(pages, unix.MADV_FREE) }

@@ -44,7 +44,7 @@ func (r *PageReserve) Release(byteCount int64) {
 	}
 }
 
-// addPageLocked does nothing if the process is out of address space.
+// addPageLocked does nothing if the process is out of address space, or if the kernel could not reclaim the page.
 func (r *PageReserve) addPageLocked() {
 	if r.byteCount%reserveRegionBytes == 0 {
 		added, err := reserveRegion(reserveRegionBytes, hugePageSize)
@@ -56,8 +56,9 @@ func (r *PageReserve) addPageLocked() {
 	}
 	page := r.getNextPageLocked()
 	populatePages(page)
-	markPagesReclaimable(page)
-	r.byteCount += hugePageSize
+	if r.byteCount += hugePageSize; markPagesReclaimable(page) != nil {
+		r.releasePageLocked()
+	}
 }
 
 func (r *PageReserve) releasePageLocked() {

@@ -115,6 +115,9 @@ func (s *segmentService) ReserveWorker(_ context.Context, request *pb.ReserveWor
 // GetUnsyncedIndexBytes is generation.Indexer.GetUnsyncedBytes.
 func (s *segmentService) GetUnsyncedIndexBytes() int64 { return s.indexer.GetUnsyncedBytes() }
 
+// GetPageReserveBytes is generation.Indexer.GetPageReserveBytes.
+func (s *segmentService) GetPageReserveBytes() int64 { return s.indexer.GetPageReserveBytes() }
+
 // EstimateBuild implements pb.SegmentsServer.
 func (s *segmentService) EstimateBuild(ctx context.Context, request *pb.EstimateBuildRequest) (*pb.NodeEstimate, error) {
 	if !s.addStoreUser() {

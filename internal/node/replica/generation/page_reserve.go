@@ -30,6 +30,9 @@ func (x *Indexer) maintainPageReserve() {
 	}
 }
 
+// GetPageReserveBytes returns the memory that is prepared for the next build.
+func (x *Indexer) GetPageReserveBytes() int64 { return x.cache.Reserve.GetSize() }
+
 // computeReserveTarget returns what a second generation of the active one's size and its workers would add to the index cache.
 // The reserve grows by unusedBytes at most, so it evicts no stored text from the page cache.
 func (x *Indexer) computeReserveTarget(unusedBytes int64) int64 {
