@@ -65,7 +65,9 @@ func runDelegationScript(t *testing.T, seed uint64, bugs ...fault.Bug) *Result {
 		buildAndErase := func() error {
 			return s.runWithOverlay(delegateUnits, func() error {
 				return runInOrder(
-					func() error { return s.workload.CreateGeneration(ctx, newGeneration, analysis.BenchmarkSchemeJSON, false) },
+					func() error {
+						return s.workload.CreateGeneration(ctx, newGeneration, analysis.BenchmarkSchemeJSON, false)
+					},
 					func() error { return s.waitUntilRemoteFile(seed%2 == 1) },
 					func() error { time.Sleep(time.Duration(j.random.IntN(20)) * time.Millisecond); return s.eraseSecret() },
 					func() error { _, err := s.workload.WaitUntilReady(ctx, newGeneration, nil); return err })
