@@ -8,8 +8,12 @@ import (
 	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
-// A worker of a build takes about 1/workerReserveDivisor of its memory budget.
-const workerReserveDivisor = 2
+const (
+	// A worker of a build takes about 1/workerReserveDivisor of its memory budget.
+	workerReserveDivisor = 2
+	// The first touches of a smaller index take under half a second.
+	minPreparedIndexBytes = 256 << 20
+)
 
 // maintainPageReserve prepares the memory of the next build, whose first touches would take a third of this process's CPU time
 // in that build. It runs until Close. journal/build-cost.md has the measurements.
@@ -20,7 +24,11 @@ func (x *Indexer) maintainPageReserve() {
 		if x.isScanning() {
 			continue
 		}
-		targetBytes := x.computeReserveTarget(pressure.ReadUnusedBytes())
+		targetBytes := computeReserveTarget(x.countActiveBytes(), x.cache.GetResidentBytes(), pressure.GetWorkerShare())
+		if reservedBytes := reserve.GetSize(); targetBytes > reservedBytes {
+			// The reserve must evict no stored text from the page cache.
+			targetBytes = min(targetBytes, reservedBytes+max(pressure.ReadUnusedBytes(), 0))
+		}
 		for start := time.Now(); time.Since(start) < preloadInterval && !x.isScanning(); {
 			changeBytes := reserve.ResizeByOnePage(targetBytes)
 			if changeBytes == 0 || !ctxtime.TrySleep(x.context, time.Duration(max(changeBytes, -changeBytes))*time.Second/memoryBytesPerSecond) {
@@ -33,15 +41,20 @@ func (x *Indexer) maintainPageReserve() {
 // GetPageReserveBytes returns the memory that is prepared for the next build.
 func (x *Indexer) GetPageReserveBytes() int64 { return x.cache.Reserve.GetSize() }
 
-// computeReserveTarget returns what a second generation of the active one's size and its workers would add to the index cache.
-// The reserve grows by unusedBytes at most, so it evicts no stored text from the page cache.
-func (x *Indexer) computeReserveTarget(unusedBytes int64) int64 {
-	var activeBytes int64
+func (x *Indexer) countActiveBytes() (activeBytes int64) {
 	for _, ix := range x.getIndexes() {
 		if ix.GetSettings().IsActive {
 			activeBytes += ix.files.getTotalBytes()
 		}
 	}
-	missingBytes := min(activeBytes, 2*activeBytes-x.cache.GetResidentBytes()) + min(activeBytes, pressure.GetWorkerShare())/workerReserveDivisor
-	return min(missingBytes, x.cache.Reserve.GetSize()+max(unusedBytes, 0))
+	return activeBytes
+}
+
+// computeReserveTarget returns what a second generation of activeBytes and its workers would add to residentBytes of the index cache.
+func computeReserveTarget(activeBytes, residentBytes, workerShareBytes int64) int64 {
+	// After a split, activeBytes counts each hard link.
+	if activeBytes = min(activeBytes, residentBytes); activeBytes < minPreparedIndexBytes {
+		return 0
+	}
+	return max(2*activeBytes-residentBytes+min(activeBytes, workerShareBytes)/workerReserveDivisor, 0)
 }
