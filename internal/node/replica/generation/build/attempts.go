@@ -183,7 +183,7 @@ func (a *unitAttempts) obtainFile(source NodeID) (File, error) {
 // It returns 0 after Close. If it returns this node, the caller must end the build that it has reserved.
 func (a *unitAttempts) chooseSource() (source NodeID) {
 	for units := a.Capacity; a.Context.Err() == nil; units.waitForCapacity() {
-		if source == 0 && !(a.unit.isShared && fault.IsInjected(fault.StarveWorkers)) && units.reserveBuild() {
+		if source == 0 && (!a.unit.isShared || !fault.IsInjected(fault.StarveWorkers)) && units.reserveBuild() {
 			if source = a.findBuilder(a.unit, a.self, 0); source == a.self {
 				return source
 			}
