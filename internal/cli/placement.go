@@ -23,7 +23,7 @@ func (f *placementFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.DurationVar(&f.deadNodeTimeout, "dead-node-timeout", control.DefaultDeadNodeTimeout, "how long a node is unreachable before its replicas are replaced")
 	flags.IntVar(&f.movesPerNode, "moves-per-node", control.DefaultMovesPerNode, "replicas that move to, and from, one node at a time")
-	flags.IntVar(&f.hotReadsPerSecond, "hot-reads-per-second", 0, "reads on a node above which its busy partitions get read-only replicas; each 0.25 ms of a search counts as one more (default 1400 for each core)")
+	flags.IntVar(&f.hotReadsPerSecond, "hot-reads-per-second", 0, "reads on a node above which its busy partitions get read-only replicas; each 0.25 ms of a search counts as one more (default 1200 for each core)")
 }
 
 func (f *placementFlags) buildPolicy(command *cobra.Command) (*pb.PlacementPolicy, error) {

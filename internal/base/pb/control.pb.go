@@ -120,7 +120,7 @@ type Placement struct {
 	ReaderNodeIds []uint64 `protobuf:"fixed64,20,rep,packed,name=reader_node_ids,json=readerNodeIds,proto3" json:"reader_node_ids,omitempty"`
 	// The running moves, with distinct targets and sources. Before cluster version 3 there is at most one.
 	Moves []*ReplicaMove `protobuf:"bytes,21,rep,name=moves,proto3" json:"moves,omitempty"`
-	// Replacements of further voters, which start once their nodes are free. The controller drops them once one is not possible.
+	// Replacements of further voters, and new readers, which start once their nodes are free. The controller drops them once one is not possible.
 	QueuedMoves   []*ReplicaMove `protobuf:"bytes,90,rep,name=queued_moves,json=queuedMoves,proto3" json:"queued_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

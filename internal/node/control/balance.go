@@ -3,14 +3,12 @@ package control
 import (
 	"cmp"
 	"slices"
-
-	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// Balancing moves one replica at a time. A move must reduce, in this order of precedence, the search load above its limit, the
-// weight outside its limits, or the scatter of a node that has many peers. It worsens no earlier criterion, so a cluster whose
-// data does not change comes to rest. Of those moves, it takes the one that keeps replicas in the fewest copysets, because
-// messages between two nodes share a frame. journal/copysets.md has the measurements.
+// Balancing relocates a partition to another copyset, moves one of its replicas, or exchanges two. That must reduce, in this order of precedence,
+// the search load above its limit, the weight outside its limits, or the scatter of a node that has many peers. It worsens no earlier criterion,
+// so a cluster whose data does not change comes to rest. Of those relocations, it takes one that keeps replicas in few copysets, because
+// messages between two nodes share a frame. journal/copysets.md and journal/expected-load.md have the measurements.
 
 const (
 	maxSearchExcessPercent = 10
@@ -19,7 +17,7 @@ const (
 	// The heaviest copyset sets the duration of a build. While one runs, only a large deviation is worth a move.
 	maxWeightDeviationPercent      = 3
 	maxBuildWeightDeviationPercent = 30
-	// Nor is a deviation that the cluster outgrows in 1/growthDeviationDivisor of growthHorizon, which is about the duration of a move.
+	// Nor is a deviation that a node outgrows in 1/growthDeviationDivisor of growthHorizon, which is about the duration of a move.
 	growthDeviationDivisor = 4
 	// minPartitionsPerCall partitions of any organization may share a node, so that its queries make fewer calls, unless they are costly to search.
 	minPartitionsPerCall = 2
@@ -27,17 +25,21 @@ const (
 	costlyCallPercent = 125
 	// lightCandidateCount is the number of the lightest nodes of each zone that are compared as the target of a move.
 	lightCandidateCount = 4
+	// exchangeCandidateCount is the number of the busiest partitions of a node that are compared for an exchange.
+	exchangeCandidateCount = 4
 )
 
 // balanceLimits are the loads within which a node counts as balanced.
 type balanceLimits struct {
 	minWeight, maxWeight, maxSearchLoad, maxPeerCount int
+	// minExchangeLoad is the search load above which a node exchanges partitions.
+	minExchangeLoad int
 	// isGrowing means that some node will gain more than maxWeightDeviationPercent of the mean within growthHorizon.
 	isBuilding, isGrowing bool
 }
 
 func (p *planner) computeLimits() balanceLimits {
-	var nodeCount, totalWeight, totalSearchLoad, maxCallWeight, replicaCount, totalGrowth, maxGrowth int
+	var nodeCount, totalWeight, totalSearchLoad, maxCallWeight, replicaCount, maxGrowth, greatestSearchLoad int
 	for _, node := range p.nodes {
 		nodeCount += convertToRank(!node.isLeaving)
 		totalWeight, totalSearchLoad, replicaCount = totalWeight+node.weight, totalSearchLoad+node.searchLoad, replicaCount+len(node.partitions)
@@ -45,13 +47,13 @@ func (p *planner) computeLimits() balanceLimits {
 		for _, group := range node.partitions {
 			growth += int(group.growthBytes >> 20)
 		}
-		totalGrowth, maxGrowth = totalGrowth+growth, max(maxGrowth, growth)
+		maxGrowth, greatestSearchLoad = max(maxGrowth, growth), max(greatestSearchLoad, node.searchLoad)
 	}
 	for _, group := range p.groups {
 		if group.isCostlyToSearch() {
-			maxCallWeight = max(maxCallWeight, group.searchWeight*costlyCallPercent/100)
+			maxCallWeight = max(maxCallWeight, group.replicaSearchWeight*costlyCallPercent/100)
 		} else {
-			maxCallWeight = max(maxCallWeight, minPartitionsPerCall*group.searchWeight)
+			maxCallWeight = max(maxCallWeight, minPartitionsPerCall*group.replicaSearchWeight)
 		}
 	}
 	nodeCount = max(nodeCount, 1)
@@ -59,31 +61,15 @@ func (p *planner) computeLimits() balanceLimits {
 	if isBuilding {
 		deviationPercent = maxBuildWeightDeviationPercent
 	}
-	deviationPercent = max(deviationPercent, min(100*totalGrowth/growthDeviationDivisor/max(totalWeight, 1), maxBuildWeightDeviationPercent))
+	deviationPercent = max(deviationPercent, min(100*maxGrowth*nodeCount/growthDeviationDivisor/max(totalWeight, 1), maxBuildWeightDeviationPercent))
 	totalDeviation := (totalWeight - replicaCount*minPartitionWeight) * deviationPercent / 100
+	maxSearchLoad := max(totalSearchLoad*(100+maxSearchExcessPercent)/(100*nodeCount), maxCallWeight)
 	return balanceLimits{
 		minWeight: (totalWeight - totalDeviation) / nodeCount, maxWeight: (totalWeight + totalDeviation) / nodeCount,
-		maxSearchLoad: max(totalSearchLoad*(100+maxSearchExcessPercent)/(100*nodeCount), maxCallWeight),
-		maxPeerCount:  2 * (int(p.next.ReplicaCount) - 1), isBuilding: isBuilding,
+		maxSearchLoad: maxSearchLoad, minExchangeLoad: max(maxSearchLoad, (maxSearchLoad+greatestSearchLoad)/2),
+		maxPeerCount: 2 * (int(p.next.ReplicaCount) - 1), isBuilding: isBuilding,
 		isGrowing: 100*maxGrowth*nodeCount > maxWeightDeviationPercent*totalWeight,
 	}
-}
-
-// computeGain returns by how much moving amount from sourceLoad to targetLoad reduces their squared distances from [minLoad, maxLoad].
-func computeGain(amount, sourceLoad, targetLoad, minLoad, maxLoad int) float64 {
-	computePenalty := func(load int) float64 {
-		distance := float64(max(0, minLoad-load, load-maxLoad))
-		return distance * distance
-	}
-	return computePenalty(sourceLoad) - computePenalty(sourceLoad-amount) + (computePenalty(targetLoad) - computePenalty(targetLoad+amount))
-}
-
-// candidateMove is a move that balancing allows. The one with the greatest rank is made.
-type candidateMove struct {
-	group  *plannedGroup
-	target *plannedNode
-	reason string
-	rank   [5]float64
 }
 
 // balanceReplicas gives each node, heaviest first, one move in turn.
@@ -104,39 +90,43 @@ func (p *planner) balanceReplicas() {
 	}
 }
 
-// startBestMove reports whether source has a move that can start now. It queues the moves of that partition's other voters too,
-// so that it ends in one copyset, and later rounds do not take the states between for an imbalance.
+// startBestMove reports whether source has a relocation that can start now. All its moves are stored, so that later rounds
+// do not take the states between for an imbalance.
 func (p *planner) startBestMove(source *plannedNode) bool {
-	first := p.findBestMove(source, slices.DeleteFunc(slices.Clone(source.partitions), func(group *plannedGroup) bool {
-		return !p.isMovable(group) || len(group.QueuedMoves) > 0
-	}))
-	group := first.group
-	if group == nil || first.target.incomingCount >= p.movesPerNode {
+	groups := slices.DeleteFunc(slices.Clone(source.partitions), func(group *plannedGroup) bool { return !p.isIdle(group) })
+	best := p.findBestRelocation(source, groups)
+	if best.reason != searchReason {
+		best.keepBetter(p.findBestExchange(source, groups))
+	}
+	if best.reason == "" || best.moves[0].target.incomingCount >= p.movesPerNode {
 		return false
 	}
-	p.startMove(group, source, first.target, first.reason)
+	group := best.moves[0].group
+	p.startMove(group, source, best.moves[0].target, best.reason)
+	p.queueMoves(best.moves[1:])
+	// A new node has no peers to which the other voters could have followed.
 	for _, voter := range slices.Clone(group.plannedVoters) {
-		if voter == first.target || !voter.isAvailable() {
-			continue
-		}
-		if next := p.findBestMove(voter, []*plannedGroup{group}); next.group != nil {
-			group.QueuedMoves = append(group.QueuedMoves, &pb.ReplicaMove{SourceNodeId: voter.Id, TargetNodeId: next.target.Id})
-			group.replacePlannedVoter(voter, next.target)
-			p.reorderNodes(voter, next.target)
+		if voter.isAvailable() && group.isStayingVoter(voter) {
+			p.queueMoves(p.findBestRelocation(voter, []*plannedGroup{group}).moves)
 		}
 	}
 	p.startQueuedMoves(group)
 	return true
 }
 
-// findBestMove compares, for each of groups, the least loaded nodes and the peers of its voters.
-func (p *planner) findBestMove(source *plannedNode, groups []*plannedGroup) (best candidateMove) {
-	meanWeight := p.meanWeights[p.zoneIndexes[source.Zone]]
-	lightNodes := p.listLightNodes(source, meanWeight)
+func (p *planner) isIdle(group *plannedGroup) bool { return p.isMovable(group) && !group.hasMoves() }
+
+// findBestRelocation compares, for each of groups, the least loaded nodes and the peers of its voters, alone and with their copysets.
+func (p *planner) findBestRelocation(source *plannedNode, groups []*plannedGroup) (best relocation) {
+	lightNodes := p.listLightNodes(source)
 	compareTargets := func(group *plannedGroup, targets []*plannedNode) {
 		for _, target := range targets {
-			if move := p.evaluateMove(group, source, target, meanWeight); move.reason != "" && (best.group == nil || slices.Compare(move.rank[:], best.rank[:]) > 0) {
-				best = move
+			moves := p.listCopysetMoves(group, source, target)
+			if len(moves) > 0 {
+				best.keepBetter(p.evaluateMoves(moves[:1]))
+			}
+			if len(moves) > 1 {
+				best.keepBetter(p.evaluateMoves(moves))
 			}
 		}
 	}
@@ -151,8 +141,35 @@ func (p *planner) findBestMove(source *plannedNode, groups []*plannedGroup) (bes
 	return best
 }
 
+// findBestExchange trades one of the busiest of groups for a partition with fewer searches, since no node has the capacity for all of them.
+// It visits every replica of the zone, so only a node near the greatest search load has it.
+func (p *planner) findBestExchange(source *plannedNode, groups []*plannedGroup) (best relocation) {
+	if source.searchLoad <= p.limits.minExchangeLoad {
+		return best
+	}
+	groups = slices.SortedStableFunc(slices.Values(groups), func(a, b *plannedGroup) int { return b.replicaSearchWeight - a.replicaSearchWeight })
+	for _, group := range groups[:min(len(groups), exchangeCandidateCount)] {
+		for _, target := range p.zones[p.zoneIndexes[source.Zone]] {
+			for _, returned := range target.partitions {
+				shiftedLoad := group.replicaSearchWeight - returned.replicaSearchWeight
+				if shiftedLoad <= 0 || target.searchLoad+shiftedLoad >= source.searchLoad || !p.isIdle(returned) {
+					continue
+				}
+				if moves, returnMoves := p.listCopysetMoves(group, source, target), p.listCopysetMoves(returned, target, source); len(moves) > 0 && len(returnMoves) > 0 {
+					best.keepBetter(p.evaluateMoves([]plannedMove{moves[0], returnMoves[0]}))
+					best.keepBetter(p.evaluateMoves(slices.Concat(moves, returnMoves)))
+				}
+			}
+		}
+	}
+	if best.reason != searchReason {
+		return relocation{}
+	}
+	return best
+}
+
 // listLightNodes returns, of each zone, the nodes with the least of each load of which source has too much.
-func (p *planner) listLightNodes(source *plannedNode, meanWeight float64) (lightNodes []*plannedNode) {
+func (p *planner) listLightNodes(source *plannedNode) (lightNodes []*plannedNode) {
 	addFirstNodes := func(nodes []*plannedNode, isLight func(*plannedNode) bool) {
 		maxCount := len(lightNodes) + lightCandidateCount
 		for i := 0; i < len(nodes) && len(lightNodes) < maxCount && isLight(nodes[i]); i++ {
@@ -162,7 +179,7 @@ func (p *planner) listLightNodes(source *plannedNode, meanWeight float64) (light
 		}
 	}
 	for _, zone := range p.zones {
-		addFirstNodes(zone, func(node *plannedNode) bool { return p.limits.isUneven(source, node, meanWeight) })
+		addFirstNodes(zone, func(node *plannedNode) bool { return p.isUneven(source, node) })
 		if source.searchLoad > p.limits.maxSearchLoad {
 			bySearchLoad := slices.SortedStableFunc(slices.Values(zone), func(a, b *plannedNode) int { return a.searchLoad - b.searchLoad })
 			addFirstNodes(bySearchLoad, func(node *plannedNode) bool { return node.searchLoad < source.searchLoad })
@@ -171,36 +188,15 @@ func (p *planner) listLightNodes(source *plannedNode, meanWeight float64) (light
 	return lightNodes
 }
 
-// isUneven requires nodes on opposite sides of meanWeight, that of the zone of source, so that no replica has to move twice.
-func (l balanceLimits) isUneven(source, target *plannedNode, meanWeight float64) bool {
-	isSourceHeavy := float64(source.weight) > meanWeight || float64(source.weight) == meanWeight && source.weight > l.maxWeight
-	return isSourceHeavy && float64(target.weight) < meanWeight &&
-		(source.weight > l.maxWeight || target.weight < l.minWeight) && 2*(source.weight-target.weight) > l.maxWeight-l.minWeight
+func (p *planner) getMeanWeight(node *plannedNode) float64 {
+	return p.meanWeights[p.zoneIndexes[node.Zone]]
 }
 
-// evaluateMove returns a move without a reason if it is not allowed.
-func (p *planner) evaluateMove(group *plannedGroup, source, target *plannedNode, meanWeight float64) (move candidateMove) {
-	if !group.canReplaceVoter(source, target) || p.limits.isGrowing && slices.Contains(group.formerVoters, target.Id) {
-		return move
-	}
-	searchGain := computeGain(group.searchWeight, source.searchLoad, target.searchLoad, 0, p.limits.maxSearchLoad)
-	weightGain := computeGain(group.weight, source.weight, target.weight, p.limits.minWeight, p.limits.maxWeight)
-	// This is half the increase of the sum of all squared sharedCounts.
-	copysetGain := group.countSharedPartitions(target, source) - group.countSharedPartitions(source, source) + len(group.plannedVoters) - 1
-	switch {
-	case searchGain < 0:
-	case searchGain > 0 && source.searchLoad-target.searchLoad-group.searchWeight >= group.searchWeight/searchMarginDivisor && !p.limits.isBuilding:
-		move.reason = "to balance searches"
-	case weightGain > 0 && p.limits.isUneven(source, target, meanWeight) && source.weight-target.weight-group.weight >= minPartitionWeight/2:
-		move.reason = "to balance data"
-	case p.limits.isBuilding || weightGain < 0 || float64(target.weight) >= meanWeight && target.weight+group.weight > p.limits.maxWeight:
-	case copysetGain > 0 && len(source.sharedCounts) > p.limits.maxPeerCount:
-		move.reason = "to reduce the peers of a node"
-	}
-	orgGain := 0 // The decrease of the number of nodes that hold the organization.
-	if group.hasOrg {
-		orgGain = convertToRank(source.orgCounts[group.org] == 1) - convertToRank(target.orgCounts[group.org] == 0)
-	}
-	move.group, move.target, move.rank = group, target, [5]float64{min(searchGain, 1), float64(copysetGain), float64(orgGain), searchGain, weightGain}
-	return move
+// isUneven requires nodes on opposite sides of the mean weight of the zone of source, so that no replica has to move twice.
+// During a load, a move can last long enough for the replicas that are leaving target to fill its disk.
+func (p *planner) isUneven(source, target *plannedNode) bool {
+	l, meanWeight := p.limits, p.getMeanWeight(source)
+	isSourceHeavy := float64(source.weight) > meanWeight || float64(source.weight) == meanWeight && source.weight > l.maxWeight
+	return isSourceHeavy && float64(target.weight+target.leavingWeight*convertToRank(l.isGrowing)) < meanWeight &&
+		(source.weight > l.maxWeight || target.weight < l.minWeight) && 2*(source.weight-target.weight) > l.maxWeight-l.minWeight
 }

@@ -55,16 +55,23 @@ type growthModel struct {
 	isExchanging              map[uint32]bool
 	movedBytes, peakNodeBytes float64
 	returnCount               int
+	// isSkewed loads the smallest organizations over twice as fast as the largest.
+	isSkewed bool
 }
 
 func newGrowthModel(t testing.TB, nodeCount, zoneCount, orgCount int, totalBytes float64) *growthModel {
+	return newNamedGrowthModel(t, "org", nodeCount, zoneCount, orgCount, totalBytes)
+}
+
+// newNamedGrowthModel takes the prefix of the organizations' names, which decides their partitions.
+func newNamedGrowthModel(t testing.TB, orgPrefix string, nodeCount, zoneCount, orgCount int, totalBytes float64) *growthModel {
 	model := &growthModel{plannerModel: newPlannerModel(t, nodeCount, zoneCount, Layout{}), totalBytes: totalBytes, policy: splitPolicy{}, samples: map[uint32]groupSample{}}
 	var harmonicSum float64
 	for rank := range orgCount {
 		harmonicSum += 1 / float64(rank+1)
 	}
 	for rank := range orgCount {
-		org := modelOrg{keys: keyspace.GetOrgRange(fmt.Sprintf("org-%05d", rank)), finalBytes: totalBytes / harmonicSum / float64(rank+1), rank: rank}
+		org := modelOrg{keys: keyspace.GetOrgRange(fmt.Sprintf("%s-%05d", orgPrefix, rank)), finalBytes: totalBytes / harmonicSum / float64(rank+1), rank: rank}
 		model.orgs = append(model.orgs, org)
 	}
 	slices.SortFunc(model.orgs, func(a, b modelOrg) int { return a.keys.First.Compare(b.keys.First) })
@@ -168,7 +175,11 @@ func (model *growthModel) loadRound(isSequential bool) (isLoaded bool) {
 		if offers[i] = min(org.finalBytes-org.bytes, budget); isSequential {
 			budget -= offers[i]
 		} else {
-			offers[i] = min(org.finalBytes*min(1, model.elapsed.Seconds()/loadSeconds)-org.bytes, 1.3*org.finalBytes*seconds/loadSeconds)
+			orgSeconds := loadSeconds
+			if model.isSkewed {
+				orgSeconds *= 0.45 + 0.55/math.Sqrt(float64(org.rank+1))
+			}
+			offers[i] = min(org.finalBytes*min(1, model.elapsed.Seconds()/orgSeconds)-org.bytes, 1.3*org.finalBytes*seconds/orgSeconds)
 		}
 		if offers[i] > 0 {
 			visitNodes(org, func(id clustermap.NodeID, share float64) { nodeOffers[id] += share * offers[i] })
@@ -204,6 +215,9 @@ func (model *growthModel) copyRound(previousBytes map[uint32]uint64, isLoading b
 		textBytes, sourceShare := float64(model.textBytes[partition.Id]), 0.0
 		for _, id := range partition.Placement.NodeIds {
 			sourceShare, nodeBytes[id] = sourceShare+1/max(sentCounts[id], 1), nodeBytes[id]+textBytes
+		}
+		for _, id := range partition.Placement.ReaderNodeIds {
+			nodeBytes[id] += textBytes
 		}
 		for _, move := range partition.Placement.Moves {
 			key := modelReplica{partition.Id, move.TargetNodeId}
@@ -258,28 +272,58 @@ func (model *growthModel) loadCorpus(roundDuration time.Duration, isSequential b
 	}
 }
 
+// The costs on a machine of the profile "large", from journal/expected-load.md.
+const (
+	// A search of one partition takes modelSearchSeconds, and modelByteSeconds for each byte of its organization there.
+	modelSearchSeconds, modelByteSeconds = 1.1e-3, 0.165e-3 / 1e9
+	// The organizations send modelQueryRate for each node. The router, the network and the writes take modelBaseCores.
+	modelQueryRate, modelBaseCores = 600, 2.3
+)
+
 // growthFigures describe a loaded cluster. Organizations send queries in proportion to their size.
 type growthFigures struct {
-	// movedShare is the moved bytes over those of all replicas, and heaviestRatio the heaviest node's bytes over the mean.
-	movedShare, heaviestRatio         float64
+	// movedShare is the moved bytes over those of all voters, and heaviestRatio the heaviest node's bytes over the mean.
+	movedShare, heaviestRatio float64
+	// readerShare is the bytes of the readers over those of all voters.
+	readerShare                       float64
 	partitionsPerQuery, callsPerRound float64
-	// busiestRatio is the most bytes that a node searches in a unit of time, over the mean.
-	busiestRatio float64
+	// meanCores is the CPU use of the mean node, and busiestRatio that of the busiest over it.
+	meanCores, busiestRatio float64
 }
 
+// computeSearchLoads returns the cores that the searches of each partition take.
+func (model *growthModel) computeSearchLoads() map[uint32]float64 {
+	current, loads := model.decodeMap(), map[uint32]float64{}
+	for _, org := range model.orgs {
+		queryRate := modelQueryRate * float64(len(current.Nodes)) * org.bytes / model.totalBytes
+		for _, partition := range current.FindPartitions(org.keys) {
+			loads[uint32(partition.ID)] += queryRate * (modelSearchSeconds + modelByteSeconds*org.getBytesWithin(partition.Range))
+		}
+	}
+	return loads
+}
+
+// computeFigures divides the searches of a partition equally among its replicas, although routers prefer the less busy ones.
 func (model *growthModel) computeFigures() (figures growthFigures) {
 	replicaBytes, current := defaultReplicaCount*model.totalBytes, model.decodeMap()
-	_, greatest := model.getByteSpread()
-	figures.movedShare, figures.heaviestRatio = model.movedBytes/replicaBytes, float64(greatest*len(model.m.Nodes))/replicaBytes
-	searchedBytes, totalSearchedBytes := map[clustermap.NodeID]float64{}, 0.0
+	nodeCount, searchLoads := float64(len(current.Nodes)), model.computeSearchLoads()
+	nodeBytes, nodeLoads := map[clustermap.NodeID]float64{}, map[clustermap.NodeID]float64{}
+	for _, partition := range current.Partitions {
+		nodes, textBytes, load := partition.GetServingNodes(), float64(model.textBytes[uint32(partition.ID)]), searchLoads[uint32(partition.ID)]
+		for _, node := range nodes {
+			nodeBytes[node.ID], nodeLoads[node.ID] = nodeBytes[node.ID]+textBytes, nodeLoads[node.ID]+load/float64(len(nodes))
+		}
+		figures.readerShare += textBytes * float64(len(partition.Readers)) / replicaBytes
+		figures.meanCores += load / nodeCount
+	}
+	figures.meanCores += modelBaseCores
+	figures.movedShare = model.movedBytes / replicaBytes
+	figures.heaviestRatio = slices.Max(slices.Collect(maps.Values(nodeBytes))) * nodeCount / replicaBytes / (1 + figures.readerShare)
+	figures.busiestRatio = (modelBaseCores + slices.Max(slices.Collect(maps.Values(nodeLoads)))) / figures.meanCores
 	for _, org := range model.orgs {
-		totalSearchedBytes += defaultReplicaCount * org.bytes * org.bytes
 		// A router adds a partition to an earlier call if it can.
 		partitions, calledNodes := current.FindPartitions(org.keys), map[clustermap.NodeID]bool{}
 		for _, partition := range partitions {
-			for _, node := range partition.Replicas {
-				searchedBytes[node.ID] += org.bytes * org.getBytesWithin(partition.Range)
-			}
 			if !slices.ContainsFunc(partition.Replicas, func(node clustermap.Node) bool { return calledNodes[node.ID] }) {
 				calledNodes[partition.Replicas[0].ID] = true
 			}
@@ -287,8 +331,14 @@ func (model *growthModel) computeFigures() (figures growthFigures) {
 		figures.partitionsPerQuery += org.bytes / model.totalBytes * float64(len(partitions))
 		figures.callsPerRound += org.bytes / model.totalBytes * float64(len(calledNodes))
 	}
-	figures.busiestRatio = slices.Max(slices.Collect(maps.Values(searchedBytes))) * float64(len(current.Nodes)) / totalSearchedBytes
 	return figures
+}
+
+func (model *plannerModel) countReaders() (count int) {
+	for _, partition := range model.m.Partitions {
+		count += len(partition.Placement.ReaderNodeIds)
+	}
+	return count
 }
 
 func TestUnknownCorpusEndsBalancedInFewCopysets(t *testing.T) {
@@ -296,7 +346,7 @@ func TestUnknownCorpusEndsBalancedInFewCopysets(t *testing.T) {
 	model.loadCorpus(time.Second, false)
 	figures := model.computeFigures()
 	require.Less(t, figures.heaviestRatio, 1.05)
-	require.Less(t, figures.busiestRatio, 1.7)
+	require.Less(t, figures.busiestRatio, 1.25)
 	require.Less(t, figures.movedShare, 0.25)
 	require.Less(t, figures.partitionsPerQuery, 2.0)
 	require.Less(t, model.getMeanPeerCount(), 3.0)
@@ -307,7 +357,7 @@ func TestUnknownCorpusEndsBalancedInFewCopysets(t *testing.T) {
 	figures = model.computeFigures()
 	require.Less(t, figures.heaviestRatio, 1.05)
 	require.Less(t, figures.partitionsPerQuery, 2.0)
-	require.Less(t, model.getMeanPeerCount(), 4.0)
+	require.Less(t, model.getMeanPeerCount(), 3.0)
 }
 
 func TestDefaultClusterKeepsUpWithABulkLoad(t *testing.T) {
@@ -315,11 +365,22 @@ func TestDefaultClusterKeepsUpWithABulkLoad(t *testing.T) {
 	model.loadCorpus(time.Second, false)
 	figures := model.computeFigures()
 	require.Less(t, model.loadDuration, 210*time.Second, "the load is offered within 181 s")
-	require.Less(t, model.settleTime-model.loadDuration, 30*time.Second)
+	require.Less(t, model.settleTime-model.loadDuration, 90*time.Second, "three readers of 5 GB take 26 s alone, and as much data makes room for them")
 	require.Less(t, model.returnCount, 10)
-	require.Less(t, figures.heaviestRatio, 1.15)
-	require.Less(t, figures.partitionsPerQuery, 2.8)
-	require.Len(t, model.decodeMap().FindPartitions(keyspace.GetOrgRange("org-00000")), 8)
+	require.Less(t, figures.heaviestRatio, 1.1)
+	require.Less(t, figures.busiestRatio, 1.2)
+	require.Less(t, figures.partitionsPerQuery, 2.4)
+	require.Less(t, model.getMeanPeerCount(), 3.5)
+	largest := model.decodeMap().FindPartitions(keyspace.GetOrgRange("org-00000"))
+	require.Len(t, largest, 8)
+	require.Equal(t, 24, model.countReaders())
+	for _, partition := range largest {
+		zones := map[uint64]bool{}
+		for _, reader := range partition.Readers {
+			zones[uint64(reader.ID)%3] = true
+		}
+		require.Len(t, zones, 3, "zones of the readers of partition %d", partition.ID)
+	}
 }
 
 func TestNodesOfTheLargestOrganizationTakeTheirShareOfData(t *testing.T) {
@@ -341,12 +402,13 @@ func BenchmarkGrowth(b *testing.B) {
 		nodeCount, orgCount int
 		totalBytes          float64
 	}{{6, 200, 10e9}, {9, 200, 20e9}, {24, 550, 84e9}, {100, 2200, 333e9}, {100, 40_000, 6e12}} {
-		for _, isSequential := range []bool{false, true} {
-			b.Run(fmt.Sprintf("nodes=%d,gigabytes=%.0f,sequential=%t", size.nodeCount, size.totalBytes/1e9, isSequential), func(b *testing.B) {
+		for _, order := range []string{"even", "skewed", "sequential"} {
+			b.Run(fmt.Sprintf("nodes=%d,gigabytes=%.0f,order=%s", size.nodeCount, size.totalBytes/1e9, order), func(b *testing.B) {
 				var model *growthModel
 				for b.Loop() {
 					model = newGrowthModel(b, size.nodeCount, 3, size.orgCount, size.totalBytes)
-					model.loadCorpus(time.Second*time.Duration(1+size.totalBytes/4e11), isSequential)
+					model.isSkewed = order == "skewed"
+					model.loadCorpus(time.Second*time.Duration(1+size.totalBytes/4e11), order == "sequential")
 				}
 				figures := model.computeFigures()
 				for unit, value := range map[string]float64{
@@ -355,7 +417,7 @@ func BenchmarkGrowth(b *testing.B) {
 					"peak/mean":              model.peakNodeBytes * float64(size.nodeCount) / defaultReplicaCount / size.totalBytes,
 					"largest-org-partitions": float64(len(model.decodeMap().FindPartitions(keyspace.GetOrgRange("org-00000")))),
 					"partitions/query":       figures.partitionsPerQuery, "calls/round": figures.callsPerRound, "peers/node": model.getMeanPeerCount(),
-					"busiest/mean": figures.busiestRatio,
+					"busiest/mean": figures.busiestRatio, "cores/node": figures.meanCores, "readers": figures.readerShare,
 				} {
 					b.ReportMetric(value, unit)
 				}

@@ -76,14 +76,22 @@ type groupObservation struct {
 	// stalledTargets are the readers and the targets of moves that stalled recently.
 	stalledTargets []uint64
 	partitionSize
-	// These are from readSample.
+	groupLoad
+}
+
+// groupLoad has the results of readSample.
+type groupLoad struct {
 	readLoad, peakReadLoad float64
+	// loadShare is peakReadLoad over the load of all partitions when the cluster last had traffic, if hasLoadShare.
+	loadShare    float64
+	hasLoadShare bool
 }
 
 // groupSample is what the next round needs to know of a group.
 type groupSample struct {
 	commitIndex uint64
 	reads       readSample
+	load        groupLoad
 	move        moveSample
 	partitionSize
 	growth growthMeter
@@ -221,7 +229,7 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 		leader, previous := leaders[group.ID], o.samples[group.ID]
 		sample := groupSample{commitIndex: leader.GetCommitIndex(), reads: s.sampleReads(group, descriptions, previous.reads, now.Sub(o.sampleTime))}
 		observed := groupObservation{
-			placementVersion: group.PlacementVersion, hasLeader: leader != nil, voters: leader.GetVoters(), readLoad: sample.reads.load,
+			placementVersion: group.PlacementVersion, hasLeader: leader != nil, voters: leader.GetVoters(), groupLoad: groupLoad{readLoad: sample.reads.load},
 			isSettled: leader != nil && group.ClassifyReplica(clustermap.NodeID(leader.LeaderNodeId), leader).IsHealthy(),
 		}
 		if sample.reads.measuredDuration < readLoadTimeConstant/2 {
@@ -246,7 +254,13 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 				observed.readyTargets = append(observed.readyTargets, uint64(target.ID))
 			}
 		}
+		observed.loadShare, observed.hasLoadShare = previous.load.loadShare, previous.load.hasLoadShare
 		samples[group.ID], result.groups[uint32(group.ID)] = sample, observed
+	}
+	result.measureLoadShares()
+	for id, sample := range samples {
+		sample.load = result.groups[uint32(id)].groupLoad
+		samples[id] = sample
 	}
 	o.downSince, o.samples, o.sampleTime = downSince, samples, now
 	return result

@@ -121,44 +121,23 @@ func newPlanner(next *pb.ClusterMap, observed *observation, movesPerNode int) *p
 	for _, partition := range next.Partitions {
 		group, keys := p.addGroup(partition.Id, partition.Placement), keyspace.DecodeRange(partition.Range)
 		if keys.First.DocumentHash != 0 {
-			group.org, group.hasOrg = keys.First.OrgHash, true
-		} else if keys.Last.DocumentHash != math.MaxUint64 {
-			group.org, group.hasOrg = keys.Last.OrgHash, true
+			group.splitOrgs = append(group.splitOrgs, keys.First.OrgHash)
+		}
+		if keys.Last.DocumentHash != math.MaxUint64 && !slices.Contains(group.splitOrgs, keys.Last.OrgHash) {
+			group.splitOrgs = append(group.splitOrgs, keys.Last.OrgHash)
+		}
+		if group.hasOrg = len(group.splitOrgs) > 0; group.hasOrg {
+			group.org = group.splitOrgs[0]
 		}
 	}
 	p.markDeadNodes()
-	p.assignSearchWeights()
 	return p
-}
-
-func (p *planner) assignSearchWeights() {
-	orgWeights, maxSearchWeight := map[uint64]int{}, 0
-	for _, group := range p.groups {
-		if group.hasOrg {
-			orgWeights[group.org] += group.weight
-		}
-	}
-	for _, group := range p.groups {
-		if group.hasOrg {
-			group.searchWeight = group.weight * (orgWeights[group.org] - group.weight) / (minPartitionWeight * minPartitionWeight)
-		}
-		if orgWeight := int(group.largestOrgBytes >> 20); group.isCostlyToSearch() {
-			group.searchWeight += orgWeight * orgWeight / (minPartitionWeight * minPartitionWeight)
-		}
-		maxSearchWeight = max(maxSearchWeight, group.searchWeight)
-	}
-	// A negligible estimate must not keep data away from the nodes of the busiest partitions.
-	for _, group := range p.groups {
-		if group.searchWeight < maxSearchWeight/searchMarginDivisor {
-			group.searchWeight = 0
-		}
-	}
 }
 
 func (p *planner) addGroup(id uint32, placement *pb.Placement) *plannedGroup {
 	group := &plannedGroup{Placement: placement, groupObservation: p.observed.groups[id], id: id}
 	if group.placementVersion != placement.Version {
-		group.groupObservation = groupObservation{partitionSize: group.partitionSize, growthBytes: group.growthBytes, readLoad: group.readLoad, peakReadLoad: group.peakReadLoad}
+		group.groupObservation = groupObservation{partitionSize: group.partitionSize, growthBytes: group.growthBytes, groupLoad: group.groupLoad}
 	}
 	if !group.isControl() {
 		group.weight = max(minPartitionWeight, int(group.dataBytes>>20))
@@ -258,6 +237,7 @@ func (p *planner) advanceMoves() {
 }
 
 func (p *planner) measureLoads() {
+	p.assignSearchWeights()
 	for _, group := range p.groups[1:] {
 		p.nodesByID[group.NodeIds[0]].leaders.addGroup(group, 1)
 	}
@@ -270,6 +250,9 @@ func (p *planner) measureLoads() {
 			p.accountForMove(group, move, p.observed.groups[group.id].hasLeader)
 		}
 		p.accountForQueuedMoves(group)
+		for _, id := range group.listReaderIDs() {
+			p.nodesByID[id].addReaderLoad(group, 1)
+		}
 	}
 	for _, node := range p.nodes {
 		if !node.isAvailable() {

@@ -31,8 +31,10 @@ type plannedNode struct {
 	isLeaving bool
 	// partitions are those in which the node is to vote.
 	partitions []*plannedGroup
-	// weight and searchLoad sum the weights and the search weights of partitions.
+	// weight and searchLoad sum the weights and the search weights of partitions, and of those that the node is a reader of.
 	weight, searchLoad int
+	// leavingWeight is that of the partitions that the node holds until their moves end.
+	leavingWeight int
 	// orgCounts counts the partitions by the hash of the organization that they share with a neighbor.
 	orgCounts map[uint64]int
 	// sharedCounts has, for each peer, the positive number of partitions in which both nodes vote.
@@ -41,6 +43,7 @@ type plannedNode struct {
 	closestPeers []*plannedNode
 	leaders      leaderLoad
 	readLoad     float64
+	readerCount  int
 	// spareBytes is freeBytes, less the incoming replicas and the space for a build.
 	spareBytes                   int64
 	incomingCount, outgoingCount int
@@ -56,6 +59,11 @@ func (n *plannedNode) canReceive(group *plannedGroup) bool {
 	return n.canJoin(group) && n.freeBytes > diskBytesPerTextByte*group.textBytes
 }
 
+// canHoldReader requires that the node keeps the disk space for its next build.
+func (n *plannedNode) canHoldReader(group *plannedGroup) bool {
+	return n.isAvailable() && n.canJoin(group) && n.spareBytes > int64(group.readerBytes)
+}
+
 // listClosestPeers returns at most count peers, those with the most shared partitions.
 func (n *plannedNode) listClosestPeers(count int) []*plannedNode {
 	if n.closestPeers == nil {
@@ -64,6 +72,10 @@ func (n *plannedNode) listClosestPeers(count int) []*plannedNode {
 		})
 	}
 	return n.closestPeers[:min(count, len(n.closestPeers))]
+}
+
+func (n *plannedNode) hasPeerWithMoreReaders(peerCount int) bool {
+	return slices.ContainsFunc(n.listClosestPeers(peerCount), func(peer *plannedNode) bool { return peer.readerCount > n.readerCount })
 }
 
 func (n *plannedNode) addSharedCount(peer *plannedNode, increment int) {
@@ -75,7 +87,7 @@ func (n *plannedNode) addSharedCount(peer *plannedNode, increment int) {
 
 // addLoad adds the load of group with a sign of 1, and removes it with -1. The node must not be among its planned voters.
 func (n *plannedNode) addLoad(group *plannedGroup, sign int) {
-	n.weight, n.searchLoad = n.weight+sign*group.weight, n.searchLoad+sign*group.searchWeight
+	n.weight, n.searchLoad = n.weight+sign*group.weight, n.searchLoad+sign*group.replicaSearchWeight
 	if group.hasOrg {
 		n.orgCounts[group.org] += sign
 	}
@@ -85,21 +97,30 @@ func (n *plannedNode) addLoad(group *plannedGroup, sign int) {
 	}
 }
 
+// addReaderLoad is addLoad for a reader. It omits minPartitionWeight, so that the reader of a small partition moves no other.
+func (n *plannedNode) addReaderLoad(group *plannedGroup, sign int) {
+	n.weight, n.searchLoad = n.weight+sign*(group.weight-minPartitionWeight), n.searchLoad+sign*group.replicaSearchWeight
+	n.readerCount += sign
+}
+
 // plannedGroup is a partition or the control group. Changes to Placement change the map.
 type plannedGroup struct {
 	*pb.Placement
 	// groupObservation has no leader once the placement differs from the observed one, so that a group
 	// takes one step at a time.
 	groupObservation
-	id     uint32
-	org    uint64
-	hasOrg bool
+	id uint32
+	// splitOrgs has the hashes of the organizations that the partition shares with its neighbors. org is the first, if hasOrg.
+	splitOrgs []uint64
+	org       uint64
+	hasOrg    bool
 	// weight is the partition's data in MiB, and at least minPartitionWeight.
 	weight int
-	// searchWeight is proportional to weight, times that of the other partitions of org. Every query searches all partitions of its
-	// organization, and a larger organization sends more queries, so this estimates the partition's load. If isCostlyToSearch, it also counts
-	// the queries that the partition's own part of the organization stands for.
-	searchWeight int
+	// searchWeight is by how much its expected searches exceed those of small organizations with the same weight, in MiB of such organizations.
+	// replicaSearchWeight is what its expected readers leave of that to each replica.
+	searchWeight, replicaSearchWeight int
+	// needsReaders and keepsReaders mean that its expected load justifies adding, or keeping, a reader for each voter.
+	needsReaders, keepsReaders bool
 	// plannedVoters are the voters after Moves and QueuedMoves.
 	plannedVoters []*plannedNode
 }
@@ -113,10 +134,26 @@ func (g *plannedGroup) hasNode(node *plannedNode) bool {
 		slices.ContainsFunc(g.Moves, func(move *pb.ReplicaMove) bool { return move.TargetNodeId == node.Id })
 }
 
+// listReaderIDs includes the readers that are still being added.
+func (g *plannedGroup) listReaderIDs() []uint64 {
+	ids := slices.Clip(g.ReaderNodeIds)
+	for _, move := range slices.Concat(g.Moves, g.QueuedMoves) {
+		if move.IsReader {
+			ids = append(ids, move.TargetNodeId)
+		}
+	}
+	return ids
+}
+
 func (g *plannedGroup) hasMoves() bool { return len(g.Moves)+len(g.QueuedMoves) > 0 }
 
 func (g *plannedGroup) isMoveSource(nodeID uint64) bool {
 	return slices.ContainsFunc(g.Moves, func(move *pb.ReplicaMove) bool { return move.SourceNodeId == nodeID })
+}
+
+// isStayingVoter reports whether node votes, and no move replaces it.
+func (g *plannedGroup) isStayingVoter(node *plannedNode) bool {
+	return slices.Contains(g.NodeIds, node.Id) && slices.Contains(g.plannedVoters, node)
 }
 
 func (g *plannedGroup) addPlannedVoter(node *plannedNode) {
@@ -140,7 +177,9 @@ func (g *plannedGroup) removePlannedVoter(node *plannedNode) {
 }
 
 func (g *plannedGroup) replacePlannedVoter(source, target *plannedNode) {
-	g.removePlannedVoter(source)
+	if g.removePlannedVoter(source); source != nil {
+		source.leavingWeight += g.weight - min(g.weight, minPartitionWeight)
+	}
 	g.addPlannedVoter(target)
 }
 

@@ -27,6 +27,7 @@ type plannerModel struct {
 	textBytes            map[uint32]uint64
 	largestOrgBytes      map[uint32]uint64
 	readRates            map[uint32]float64
+	loadShares           map[uint32]float64
 	coreCount            uint32
 	// isCopyStalled keeps the targets of moves from becoming ready.
 	isCopyStalled bool
@@ -97,7 +98,7 @@ func (model *plannerModel) buildObservation() *observation {
 		hasLeader := 2*upCount > len(placement.NodeIds)
 		group := groupObservation{
 			placementVersion: placement.Version, hasLeader: hasLeader, isSettled: hasLeader && (model.hasExchange == nil || !model.hasExchange(id)),
-			readLoad: model.readRates[id] * readCostSeconds, partitionSize: partitionSize{
+			groupLoad: groupLoad{readLoad: model.readRates[id] * readCostSeconds}, partitionSize: partitionSize{
 				textBytes: model.textBytes[id], dataBytes: model.textBytes[id], largestOrgBytes: model.largestOrgBytes[id],
 				readerBytes: model.textBytes[id] * 3 / 2, indexBytes: model.textBytes[id] / 2,
 			},
@@ -113,6 +114,10 @@ func (model *plannerModel) buildObservation() *observation {
 			node.reservedBytes += group.indexBytes
 			observed.nodes[nodeID] = node
 		}
+		observed.groups[id] = group
+	}
+	for id, group := range observed.groups {
+		group.loadShare, group.hasLoadShare = model.loadShares[id]
 		observed.groups[id] = group
 	}
 	return observed
@@ -366,16 +371,18 @@ func TestPartitionsOfOneOrganizationSpreadOut(t *testing.T) {
 	}
 }
 
-// The order of the moves decides whether a node keeps three partitions of the largest organization, which is 1.26 times the mean.
+// Without exchanges, the order of the moves decides whether a node keeps three partitions of the largest organization.
 func TestSearchesAndLeadersOfLargeOrganizationsSpreadOut(t *testing.T) {
-	expectSearchesAndLeadersToSpreadOut(t, version.Min, 1.2)
-	expectSearchesAndLeadersToSpreadOut(t, version.Version3, 1.3)
+	for _, orgPrefix := range []string{"org", "a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k"} {
+		expectSearchesAndLeadersToSpreadOut(t, version.Min, orgPrefix)
+		expectSearchesAndLeadersToSpreadOut(t, version.Version3, orgPrefix)
+	}
 }
 
-func expectSearchesAndLeadersToSpreadOut(t *testing.T, clusterVersion version.Version, maxRatio float64) {
+func expectSearchesAndLeadersToSpreadOut(t *testing.T, clusterVersion version.Version, orgPrefix string) {
 	orgs := map[string]int{}
 	for rank := 1; rank <= 24; rank++ {
-		orgs[fmt.Sprint("org", rank)] = 49 / rank
+		orgs[fmt.Sprint(orgPrefix, rank)] = 49 / rank
 	}
 	model := newPlannerModel(t, 48, 3, Layout{PartitionCount: 565, SplitOrgs: orgs})
 	model.m.Configuration.ClusterVersion = uint32(clusterVersion)
@@ -392,11 +399,11 @@ func expectSearchesAndLeadersToSpreadOut(t *testing.T, clusterVersion version.Ve
 		}
 	}
 	_, greatestRate := model.getSpread(func(partition *pb.PartitionInfo, _ int) int { return searchRates[partition.Id] })
-	if mean := float64(3*totalRate) / 96; float64(greatestRate) > maxRatio*mean {
+	if mean := float64(3*totalRate) / 96; float64(greatestRate) > 1.2*mean {
 		t.Errorf("a node has a search rate of %d, and the mean is %.0f", greatestRate, mean)
 	}
 	if _, greatest := model.getSpread(func(partition *pb.PartitionInfo, i int) int {
-		return map[bool]int{true: 1}[i == 0 && keyspace.DecodeRange(partition.Range).Overlaps(keyspace.GetOrgRange("org1"))]
+		return map[bool]int{true: 1}[i == 0 && keyspace.DecodeRange(partition.Range).Overlaps(keyspace.GetOrgRange(orgPrefix+"1"))]
 	}); greatest > 1 {
 		t.Errorf("a node leads %d of the 49 partitions of the largest organization", greatest)
 	}

@@ -19,6 +19,8 @@ const (
 	hotReadsPerCoreSecond, buildLoadFactor = 1200, 2.5
 	// Hot nodes that are maxLoadRatio times as busy as the others get a reader for a partition that causes minLoadShare of that.
 	maxLoadRatio, minLoadShare = 1.4, 0.2
+	// A reader goes to a node with up to readerLoadRatio times the load of another if that fills a copyset, and as much again for another zone.
+	readerLoadRatio = 1.2
 	// maxReaderMoveCount new readers at once use what the voters can send. With more, each would only arrive later.
 	maxReaderMoveCount = 3
 	// maxReaderCount bounds the cost of a write to the leader.
@@ -88,13 +90,8 @@ func sumReadLoads(nodes []*plannedNode) (load, coreCount float64) {
 // listServingNodes returns the running nodes that answer the group's reads once its moves are complete.
 func (p *planner) listServingNodes(group *plannedGroup) []*plannedNode {
 	nodes := slices.Clone(group.plannedVoters)
-	for _, id := range group.ReaderNodeIds {
+	for _, id := range group.listReaderIDs() {
 		nodes = append(nodes, p.nodesByID[id])
-	}
-	for _, move := range group.Moves {
-		if move.IsReader {
-			nodes = append(nodes, p.nodesByID[move.TargetNodeId])
-		}
 	}
 	return slices.DeleteFunc(nodes, func(node *plannedNode) bool { return !node.isUp })
 }
@@ -119,12 +116,15 @@ func (p *planner) getHotLoad(nodes []*plannedNode) float64 {
 func (p *planner) adjustReaders() {
 	groups := slices.DeleteFunc(slices.Clone(p.groups[1:]), func(group *plannedGroup) bool {
 		p.addReadLoad(group, 1)
-		return len(group.ReaderNodeIds) == 0 && group.readLoad <= 0
+		return len(group.ReaderNodeIds) == 0 && !group.needsReaders && group.readLoad <= 0
 	})
 	groups = slices.DeleteFunc(groups, func(group *plannedGroup) bool {
-		return p.tryRemoveReader(group) || group.readLoad <= 0 || !group.isSettled ||
-			slices.ContainsFunc(group.Moves, func(move *pb.ReplicaMove) bool { return !move.IsReader })
+		return p.tryRemoveReader(group) || !group.isSettled ||
+			slices.ContainsFunc(slices.Concat(group.Moves, group.QueuedMoves), func(move *pb.ReplicaMove) bool { return !move.IsReader })
 	})
+	for _, group := range groups {
+		p.addExpectedReaders(group)
+	}
 	clusterLoad, clusterCoreCount := sumReadLoads(slices.Concat(p.zones...))
 	hotLoadFactor := 1.0
 	if p.limits.isBuilding {
@@ -135,12 +135,20 @@ func (p *planner) adjustReaders() {
 			return cmp.Compare(b.readLoad*float64(len(clustermap.ListPlacedNodes(a.Placement))), a.readLoad*float64(len(clustermap.ListPlacedNodes(b.Placement))))
 		})
 		groups = slices.DeleteFunc(groups, func(group *plannedGroup) bool {
+			if len(group.listReaderIDs()) >= maxReaderCount || len(group.QueuedMoves) > 0 || len(group.Moves) >= min(p.maxGroupMoveCount, maxReaderMoveCount) {
+				return true
+			}
 			nodes := p.listServingNodes(group)
 			load, coreCount := sumReadLoads(nodes)
 			otherCoreLoad := (clusterLoad - load) / max(clusterCoreCount-coreCount, 1)
 			needsReader := load > max(float64(len(nodes))*p.getHotLoad(nodes)*hotLoadFactor, maxLoadRatio*coreCount*otherCoreLoad) && group.readLoad > minLoadShare*load
-			return !needsReader || len(group.ReaderNodeIds)+len(group.Moves) >= maxReaderCount || len(group.Moves) >= min(p.maxGroupMoveCount, maxReaderMoveCount) ||
-				!p.tryAddReader(group, load/coreCount, coreCount)
+			// A reader that would be busier than the present nodes would only add a copy and its indexing.
+			return !needsReader || !p.tryAddReader(group, func(node *plannedNode) float64 {
+				if node.incomingCount >= p.movesPerNode {
+					return math.Inf(1)
+				}
+				return (node.getCoreLoad() + group.readLoad/(coreCount+node.getCoreCount())) / (load / coreCount)
+			})
 		})
 	}
 }
@@ -154,7 +162,7 @@ func (p *planner) tryRemoveReader(group *plannedGroup) bool {
 		observed := p.observed.nodes[id]
 		return p.isLearnerLost(id) || observed.isSlow || observed.remainingBuildBytes > observed.freeBytes || slices.Contains(group.stalledReaders, id)
 	})
-	if index < 0 && len(readers) > 0 && group.readLoad >= 0 && group.peakReadLoad < otherCount*hotLoad &&
+	if index < 0 && len(readers) > convertToRank(group.keepsReaders)*len(group.NodeIds) && group.readLoad >= 0 && group.peakReadLoad < otherCount*hotLoad &&
 		min(p.sumLoadsWithoutLastReader(group, nodes), group.readLoad/minLoadShare) < otherCount*hotLoad/2 {
 		index = len(readers) - 1
 	}
@@ -173,25 +181,46 @@ func (p *planner) sumLoadsWithoutLastReader(group *plannedGroup, nodes []*planne
 	return load
 }
 
-// tryAddReader chooses the least loaded node that keeps the disk space for its next build, unless its share of group would put it above
-// coreLoad, the load on each of the coreCount cores that serve group. A reader would then only add a copy and its indexing.
-func (p *planner) tryAddReader(group *plannedGroup, coreLoad, coreCount float64) bool {
-	var target *plannedNode
-	for _, node := range p.nodes {
-		canHold := node.spareBytes > int64(group.readerBytes) && node.canJoin(group)
-		if node.isAvailable() && !node.isLate && node.incomingCount < p.movesPerNode && canHold && (target == nil || node.getCoreLoad() < target.getCoreLoad()) {
-			target = node
+// addExpectedReaders waits for the end of a load, which readers would slow, and for a new controller's first measurement.
+func (p *planner) addExpectedReaders(group *plannedGroup) {
+	if !group.needsReaders || p.limits.isGrowing || p.limits.isBuilding || group.readLoad < 0 || p.needsRepair(group) {
+		return
+	}
+	getLoadRatio := func(node *plannedNode) float64 {
+		return float64(node.searchLoad+group.replicaSearchWeight) / float64(group.searchWeight)
+	}
+	for len(group.listReaderIDs()) < len(group.NodeIds) {
+		if !p.tryAddReader(group, getLoadRatio) {
+			return
 		}
 	}
-	if target == nil || target.getCoreLoad()+group.readLoad/(coreCount+target.getCoreCount()) >= coreLoad {
+}
+
+// tryAddReader chooses among the nodes that keep the disk space for their next build, and whose getLoadRatio, their load with
+// the reader over that of the present replicas, is under 1. It fills one copyset, so that whole partitions can leave that in turn.
+func (p *planner) tryAddReader(group *plannedGroup, getLoadRatio func(*plannedNode) float64) bool {
+	readerIDs := group.listReaderIDs()
+	candidates := slices.DeleteFunc(slices.Concat(p.zones...), func(node *plannedNode) bool {
+		return node.isLate || !node.canHoldReader(group) || slices.Contains(readerIDs, node.Id) || getLoadRatio(node) >= 1
+	})
+	if len(candidates) == 0 {
 		return false
 	}
-	move := &pb.ReplicaMove{TargetNodeId: target.Id, IsReader: true}
+	zoneCounts := map[string]int{}
+	for _, id := range readerIDs {
+		zoneCounts[p.nodesByID[id].Zone]++
+	}
+	getRank := func(node *plannedNode) float64 {
+		return getLoadRatio(node) * math.Pow(readerLoadRatio, float64(zoneCounts[node.Zone]-convertToRank(node.hasPeerWithMoreReaders(len(group.plannedVoters)-1))))
+	}
+	target := slices.MinFunc(candidates, func(a, b *plannedNode) int {
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(a.Id, b.Id))
+	})
 	p.addReadLoad(group, -1)
-	group.Moves = append(group.Moves, move)
+	group.QueuedMoves, group.Version = append(group.QueuedMoves, &pb.ReplicaMove{TargetNodeId: target.Id, IsReader: true}), p.next.Version
 	p.addReadLoad(group, 1)
-	p.accountForMove(group, move, true)
-	p.recordChange(group, "started a move to add a reader", target.Id, 0)
+	target.addReaderLoad(group, 1)
+	p.startQueuedMoves(group)
 	return true
 }
 

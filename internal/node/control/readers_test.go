@@ -53,49 +53,99 @@ func TestReadLoadCountsSearchTimeAndSurvivesMissingReports(t *testing.T) {
 	require.InDelta(t, 3, sampleRound(map[clustermap.NodeID]uint64{1: 0}), 0.3, "a restart is no idle second")
 }
 
-// applySearchLoad gives organizations queries by their size, whose cost grows with the bytes searched, until the mean node has meanLoad.
+// applySearchLoad scales the partitions' searches until the mean node has meanLoad.
 // It returns the busiest node's load over that once the readers are stable.
-func (model *growthModel) applySearchLoad(meanLoad float64) (busiestRatio float64, readerCount int) {
-	const fixedCostBytes = 2e9
-	current, totalCost := model.decodeMap(), 0.0
-	clear(model.readRates)
-	for _, org := range model.orgs {
-		for _, partition := range current.FindPartitions(org.keys) {
-			cost := org.bytes * (fixedCostBytes + org.getBytesWithin(partition.Range))
-			model.readRates[uint32(partition.ID)], totalCost = model.readRates[uint32(partition.ID)]+cost, totalCost+cost
-		}
+func (model *growthModel) applySearchLoad(loads map[uint32]float64, meanLoad float64) (busiestRatio float64) {
+	totalLoad := 0.0
+	for _, load := range loads {
+		totalLoad += load
 	}
-	for id := range model.readRates {
-		model.readRates[id] *= meanLoad * float64(len(current.Nodes)) / totalCost / readCostSeconds
+	model.loadShares = map[uint32]float64{}
+	for id, load := range loads {
+		model.loadShares[id] = load / totalLoad
+		model.readRates[id] = load / totalLoad * meanLoad * float64(len(model.m.Nodes)) / readCostSeconds
 	}
 	model.runUntilStable()
 	// As routers do, each partition gives the next part of its load to its least loaded node.
 	const stepCount = 300
-	loads := map[uint64]float64{}
+	nodeLoads := map[uint64]float64{}
 	for range stepCount {
 		for _, partition := range model.m.Partitions {
 			nodeIDs := slices.Concat(partition.Placement.NodeIds, partition.Placement.ReaderNodeIds)
-			loads[slices.MinFunc(nodeIDs, func(a, b uint64) int { return cmp.Compare(loads[a], loads[b]) })] += model.readRates[partition.Id] * readCostSeconds / stepCount
+			nodeLoads[slices.MinFunc(nodeIDs, func(a, b uint64) int { return cmp.Compare(nodeLoads[a], nodeLoads[b]) })] += model.readRates[partition.Id] * readCostSeconds / stepCount
 		}
 	}
-	for _, partition := range model.m.Partitions {
-		readerCount += len(partition.Placement.ReaderNodeIds)
-	}
-	return slices.Max(slices.Collect(maps.Values(loads))) / meanLoad, readerCount
+	return slices.Max(slices.Collect(maps.Values(nodeLoads))) / meanLoad
 }
 
-func TestReadersEvenOutAZipfLoad(t *testing.T) {
+func TestReadersFollowTheExpectedAndThenTheMeasuredLoad(t *testing.T) {
 	model := newGrowthModel(t, 100, 3, 2200, 338e9)
 	model.coreCount = 8
 	model.loadCorpus(5*time.Second, false)
-	idleRatio, readerCount := model.applySearchLoad(0.1)
-	require.Zero(t, readerCount)
-	require.Greater(t, idleRatio, 1.9)
-	for _, meanLoad := range []float64{0.5, 1, 2, 4} {
-		busiestRatio, readerCount := model.applySearchLoad(meanLoad)
-		t.Logf("meanLoad=%g: busiestRatio=%.2f, readerCount=%d, idleRatio=%.2f", meanLoad, busiestRatio, readerCount, idleRatio)
-		require.True(t, busiestRatio < 1.5 || busiestRatio*meanLoad < 8*hotReadsPerCoreSecond*readCostSeconds)
-		require.Less(t, readerCount, 40)
+	loads := model.computeSearchLoads()
+	for _, meanLoad := range []float64{0.1, 1, 2, 4, 0.1} {
+		require.Less(t, model.applySearchLoad(loads, meanLoad), 1.4, "meanLoad=%g", meanLoad)
+		require.Zero(t, model.moveCount, "the expected load moves nothing: meanLoad=%g", meanLoad)
+		require.Equal(t, 24, model.countReaders())
+	}
+
+	// Nobody searches the largest organization, and a small one has its load.
+	current := model.decodeMap()
+	small := uint32(current.FindPartitions(keyspace.GetOrgRange("org-00500"))[0].ID)
+	for _, partition := range current.FindPartitions(keyspace.GetOrgRange("org-00000")) {
+		loads[small], loads[uint32(partition.ID)] = loads[small]+loads[uint32(partition.ID)]/8, 0
+	}
+	model.applySearchLoad(loads, 0.1)
+	require.Zero(t, model.countReaders())
+	require.Less(t, model.applySearchLoad(loads, 2), 2.0)
+	require.NotEmpty(t, model.decodeMap().GetGroup(keyspace.PartitionID(small)).Readers)
+}
+
+func TestExpectedReadersNeedSpareDiskAndFewBytes(t *testing.T) {
+	for _, test := range []struct {
+		name                  string
+		otherBytes, freeBytes uint64
+		expectedCount         int
+	}{{"a large partition", 5e8, 1e12, 3}, {"little disk space", 5e8, 7e9, 0}, {"most of the data", 1e7, 1e12, 0}} {
+		model := newPlannerModel(t, 48, 3, Layout{SplitOrgs: map[string]int{"large": 2}})
+		for _, partition := range model.m.Partitions {
+			model.textBytes[partition.Id] = test.otherBytes
+			if keyspace.DecodeRange(partition.Range).Overlaps(keyspace.GetOrgRange("large")) {
+				model.textBytes[partition.Id], model.largestOrgBytes[partition.Id] = 6e9, 6e9
+			}
+		}
+		model.freeBytes = test.freeBytes
+		model.runUntilStable()
+		require.Equal(t, 2*test.expectedCount, model.countReaders(), test.name)
+	}
+}
+
+func TestLoadSharesOutlastAnIdlePeriod(t *testing.T) {
+	m := buildTestMap(t, 3, Layout{PartitionCount: 2})
+	var o observer
+	var observed *observation
+	var searchSeconds [2]uint64
+	now := time.Unix(0, 0)
+	observeMinutes := func(loads [2]uint64) {
+		for range 300 {
+			descriptions, statuses := clustermap.Descriptions{}, map[clustermap.NodeID]*pb.GetStatusResponse{}
+			searchSeconds[0], searchSeconds[1], now = searchSeconds[0]+loads[0], searchSeconds[1]+loads[1], now.Add(time.Second)
+			for _, node := range m.Nodes {
+				descriptions[node.ID] = map[keyspace.PartitionID]*pb.GroupInfo{1: {}, 2: {}}
+				statuses[node.ID] = &pb.GetStatusResponse{CoreCount: 8, Replicas: []*pb.ReplicaStatus{
+					{PartitionId: 1, SearchNanoseconds: searchSeconds[0] * 1e9}, {PartitionId: 2, SearchNanoseconds: searchSeconds[1] * 1e9},
+				}}
+			}
+			observed = o.buildObservation(m, &survey{clustermap.NewSurvey(statuses), m}, descriptions, now)
+		}
+	}
+	observeMinutes([2]uint64{})
+	require.False(t, observed.groups[1].hasLoadShare)
+	for _, loads := range [][2]uint64{{2, 0}, {}} {
+		observeMinutes(loads)
+		require.True(t, observed.groups[2].hasLoadShare)
+		require.Zero(t, observed.groups[2].loadShare)
+		require.GreaterOrEqual(t, observed.groups[1].loadShare, 0.99)
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	// minSplitBytes for each partition of that organization, and at least minOrgSplitBytes. Their number then grows with the square
 	// root of its size, in whatever order organizations are loaded. journal/partition-sizes.md has the measurements.
 	minOrgSplitBytes = 2 << 30
+	// It may also have orgSharePercent of a node's mean, up to fixedSearchWeight: below that size, a cut adds over half to the cost of its searches.
+	orgSharePercent = 60
 	// Toward the default limits, documents count as minDocumentBytes on average, since a search and a split cost time for each.
 	minDocumentBytes = 4 << 10
 
@@ -80,7 +82,7 @@ func (c *controller) runSplits(ctx context.Context) {
 func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitPartitionRequest) {
 	limits := s.clusterMap.Encoded.SplitLimits
 	p.recordLoads(s, now, float64(cmp.Or(limits.GetRequestsPerSecond(), defaultSplitRequestsPerSecond)))
-	clusterLimitBytes, growthFactors := s.computeDefaultSplitBytes(), p.findFastPartitions(s.clusterMap)
+	meanBytes, growthFactors := s.computeMeanSplitBytes(), p.findFastPartitions(s.clusterMap)
 	splitDocumentCounts := map[clustermap.NodeID]uint64{}
 	isNodeOccupied := func(node clustermap.Node) bool { return splitDocumentCounts[node.ID] >= maxRoundDocumentCount }
 	for _, partition := range s.clusterMap.Partitions {
@@ -93,9 +95,12 @@ func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitP
 		largest := slices.MaxFunc(replicas, func(a, b *pb.ReplicaStatus) int { return cmp.Compare(a.DocumentCount, b.DocumentCount) })
 		dataBytes, maxBytes := largest.TextBytes+largest.PayloadBytes, limits.GetTextBytes()
 		if maxBytes == 0 {
-			dataBytes, maxBytes = getSplitBytes(largest), max(clusterLimitBytes, computeOrgSplitBytes(s.clusterMap, partition, largest))
-			if factor, isFast := growthFactors[partition.ID]; isFast && maxBytes > clusterLimitBytes {
-				dataBytes = uint64(float64(dataBytes) * factor)
+			dataBytes, maxBytes = getSplitBytes(largest), min(max(meanBytes/minPartitionsPerNode, minSplitBytes), maxSplitBytes)
+			if orgBytes := computeOrgSplitBytes(s.clusterMap, partition, largest); orgBytes > 0 {
+				// meanBytes grows with the partition, so the expected growth counts only toward orgBytes.
+				orgBytes = uint64(float64(orgBytes) / cmp.Or(growthFactors[partition.ID], 1))
+				maxBytes = max(meanBytes/minPartitionsPerNode, min(meanBytes*orgSharePercent/100, fixedSearchWeight<<20), orgBytes)
+				maxBytes = min(maxBytes, maxSplitBytes)
 			}
 		}
 		isLarge := dataBytes > maxBytes || largest.DocumentCount > cmp.Or(limits.GetDocumentCount(), math.MaxUint64)
@@ -142,15 +147,15 @@ func getSplitBytes(replica *pb.ReplicaStatus) uint64 {
 	return max(replica.TextBytes+replica.PayloadBytes, replica.DocumentCount*minDocumentBytes)
 }
 
-// computeDefaultSplitBytes takes the mean of the nodes that have answered, so that an outage causes no split.
-func (s *survey) computeDefaultSplitBytes() uint64 {
+// computeMeanSplitBytes takes the mean of the nodes that have answered, so that an outage causes no split.
+func (s *survey) computeMeanSplitBytes() uint64 {
 	var totalBytes uint64
 	for _, node := range s.Nodes {
 		for _, replica := range node.Replicas {
 			totalBytes += getSplitBytes(replica)
 		}
 	}
-	return min(max(totalBytes/uint64(max(len(s.Nodes), 1))/minPartitionsPerNode, minSplitBytes), maxSplitBytes)
+	return totalBytes / uint64(max(len(s.Nodes), 1))
 }
 
 // computeOrgSplitBytes returns 0 if no organization has over half of the partition's text, since a cut between two is then even enough.
@@ -159,10 +164,12 @@ func computeOrgSplitBytes(m *clustermap.Map, partition *clustermap.Partition, re
 		return 0
 	}
 	// Only the first and the last organization of a range can have other partitions.
-	partitionCount := 1
+	partitionCount := 1.0
 	for _, hash := range []uint64{partition.Range.First.OrgHash, partition.Range.Last.OrgHash} {
 		keys := keyspace.Range{First: keyspace.Key{OrgHash: hash}, Last: keyspace.Key{OrgHash: hash, DocumentHash: math.MaxUint64}}
-		partitionCount = max(partitionCount, len(m.FindPartitions(keys)))
+		// Siblings that have split first must not raise the limit of a wider partition.
+		first, last := partition.Range.GetDocumentHashes(hash)
+		partitionCount = max(partitionCount, min(float64(len(m.FindPartitions(keys))), math.Round(math.MaxUint64/float64(last-first))))
 	}
 	return min(max(uint64(partitionCount)*minSplitBytes, minOrgSplitBytes), maxSplitBytes)
 }

@@ -1,0 +1,127 @@
+package control
+
+import (
+	"math"
+	"slices"
+)
+
+// Reasons of a relocation, in their order of precedence.
+const (
+	searchReason = "to balance searches"
+	dataReason   = "to balance data"
+	peerReason   = "to reduce the peers of a node"
+)
+
+// cohesionStepCount is the precision with which relocations are compared by how well they keep copysets together.
+const cohesionStepCount = 2
+
+type plannedMove struct {
+	group          *plannedGroup
+	source, target *plannedNode
+}
+
+// relocation is a set of moves that balancing judges as a whole. It has no reason if it is not allowed.
+type relocation struct {
+	moves  []plannedMove
+	reason string
+	rank   [6]float64
+}
+
+func (r *relocation) keepBetter(other relocation) {
+	if other.reason != "" && (r.reason == "" || slices.Compare(other.rank[:], r.rank[:]) > 0) {
+		*r = other
+	}
+}
+
+// listCopysetMoves returns the move from source to target, and those that take the group's other voters to the copyset of target.
+// It returns nil if the first is not allowed.
+func (p *planner) listCopysetMoves(group *plannedGroup, source, target *plannedNode) []plannedMove {
+	isAllowed := func(group *plannedGroup, source, target *plannedNode) bool {
+		return group.canReplaceVoter(source, target) && (!p.limits.isGrowing || !slices.Contains(group.formerVoters, target.Id))
+	}
+	if !isAllowed(group, source, target) {
+		return nil
+	}
+	moves, peers, trial := []plannedMove{{group, source, target}}, target.listClosestPeers(len(group.plannedVoters)-1), *group
+	trial.plannedVoters = slices.Clone(group.plannedVoters)
+	trial.plannedVoters[slices.Index(trial.plannedVoters, source)] = target
+	for i, voter := range trial.plannedVoters {
+		if !voter.isAvailable() || !group.isStayingVoter(voter) || slices.Contains(peers, voter) {
+			continue
+		}
+		if index := slices.IndexFunc(peers, func(peer *plannedNode) bool { return isAllowed(&trial, voter, peer) }); index >= 0 {
+			moves, trial.plannedVoters[i] = append(moves, plannedMove{group, voter, peers[index]}), peers[index]
+		}
+	}
+	return moves
+}
+
+// computeGain returns by how much moves reduce the squared distances of their nodes' loads from [minLoad, maxLoad].
+func computeGain(moves []plannedMove, getAmount func(*plannedGroup) int, getLoad func(*plannedNode) int, minLoad, maxLoad int) (gain float64) {
+	computePenalty := func(load int) float64 {
+		distance := float64(max(0, minLoad-load, load-maxLoad))
+		return distance * distance
+	}
+	computeNodeGain := func(node *plannedNode, change int, earlierMoves []plannedMove) float64 {
+		load := getLoad(node)
+		for _, earlier := range earlierMoves {
+			load += getAmount(earlier.group) * (convertToRank(earlier.target == node) - convertToRank(earlier.source == node))
+		}
+		return computePenalty(load) - computePenalty(load+change)
+	}
+	for i, move := range moves {
+		gain += computeNodeGain(move.source, -getAmount(move.group), moves[:i]) + computeNodeGain(move.target, getAmount(move.group), moves[:i])
+	}
+	return gain
+}
+
+// measureCopyset sums, over the pairs of voters, the other partitions than group that both hold. cohesion has those as shares
+// of the other partitions of the pair's larger node, so that it is equal for all disjoint copysets.
+func (g *plannedGroup) measureCopyset(voters []*plannedNode) (sharedCount int, cohesion float64) {
+	for i, a := range voters {
+		for _, b := range voters[:i] {
+			isOnA, isOnB := convertToRank(slices.Contains(g.plannedVoters, a)), convertToRank(slices.Contains(g.plannedVoters, b))
+			count := a.sharedCounts[b] - isOnA*isOnB
+			sharedCount, cohesion = sharedCount+count, cohesion+float64(count+1)/float64(max(len(a.partitions)-isOnA, len(b.partitions)-isOnB)+1)
+		}
+	}
+	return sharedCount, cohesion
+}
+
+// evaluateMoves judges copysets and organizations by the group of the first move.
+func (p *planner) evaluateMoves(moves []plannedMove) (result relocation) {
+	group, source, target := moves[0].group, moves[0].source, moves[0].target
+	searchGain := computeGain(moves, func(g *plannedGroup) int { return g.replicaSearchWeight }, func(n *plannedNode) int { return n.searchLoad }, 0, p.limits.maxSearchLoad)
+	weightGain := computeGain(moves, func(g *plannedGroup) int { return g.weight }, func(n *plannedNode) int { return n.weight }, p.limits.minWeight, p.limits.maxWeight)
+	if searchGain < 0 || searchGain == 0 && weightGain < 0 {
+		return result
+	}
+	voters := slices.Clone(group.plannedVoters)
+	for _, move := range moves {
+		if move.group == group {
+			voters[slices.Index(voters, move.source)] = move.target
+		}
+	}
+	sharedCount, cohesion := group.measureCopyset(voters)
+	previousSharedCount, previousCohesion := group.measureCopyset(group.plannedVoters)
+	margin := float64(p.limits.maxSearchLoad) / searchMarginDivisor
+	switch {
+	case searchGain > margin*margin*float64(len(moves)) && !p.limits.isBuilding:
+		result.reason = searchReason
+	case weightGain > 0 && p.isUneven(source, target) && source.weight-target.weight-group.weight >= minPartitionWeight/2:
+		result.reason = dataReason
+	case p.limits.isBuilding || weightGain < 0 || float64(target.weight) >= p.getMeanWeight(source) && target.weight+group.weight > p.limits.maxWeight:
+	case sharedCount > previousSharedCount && len(source.sharedCounts) > p.limits.maxPeerCount:
+		result.reason = peerReason
+	}
+	orgGain := 0 // The decrease of the number of nodes that hold the organization.
+	if group.hasOrg {
+		orgGain = convertToRank(source.orgCounts[group.org] == 1) - convertToRank(target.orgCounts[group.org] == 0)
+	}
+	result.moves = moves
+	result.rank = [6]float64{
+		float64(convertToRank(result.reason == searchReason)), math.Round(cohesionStepCount * (cohesion - previousCohesion)),
+		-float64(convertToRank(slices.Contains(group.formerVoters, target.Id))), float64(orgGain), searchGain, weightGain,
+	}
+	return result
+}
