@@ -13,7 +13,7 @@ nodes' own measurements, which would lag behind each new reader by the smoothing
 Nodes are hot at 30% of their cores. It was [a tenth](#on-24-machines) while a reader took minutes, as in the table below.
 Each reader also costs a copy in every build, so it needs nodes that are 1.4 times as busy as the others.
 
-`TestReadersEvenOutAZipfLoad` models the layout of `large`, with routers that fill the least loaded replica first. These are figures of a model, at a mean load of one core.
+The largest organizations now get theirs [by their expected load](expected-load.md). An earlier test modelled the layout of `large`, with routers that fill the least loaded replica first. These are figures of a model, at a mean load of one core.
 
 | Ratio to the other nodes that adds a reader | Readers | Busiest node over the mean |
 | --- | --- | --- |

@@ -1,0 +1,83 @@
+# A layout for the expected load
+
+## Problem
+
+In [the run on 100 machines](full-size-witnesses.md), the first 75 s at the full load broke the guards until 32 readers had arrived. The readers then gave their nodes 15 GB of text in place of 10,
+and one was left with 0.5 GB of disk. The busiest node had 2.3 to 2.8 times the mean search time throughout.
+
+## What the run's samples show
+
+- **The busiest node's searches were not slow.** Its copyset held all four partitions of the fifth largest organization, the metric counts calls, and a call searched four partitions, in 0.9 ms each.
+  A second node of that copyset lost 4.4 cores to its host. The planner saw no fault, since it took a search's cost to be proportional to the bytes searched.
+- **Most of a search's cost is fixed.** At half of the load, one partition took 0.76 ms for unsplit organizations, 1.24 at a mean of 2.4 GB, and 1.63 at 5.1 GB.
+  With its call and witness, the model uses 1.1 ms plus 0.165 for each GB. So cutting a partition of 5 GB in two adds 57% to the cost of its searches, and takes only 22% from each of its nodes.
+- **The organizations of 2 to 20 GB had 54 partitions,** and caused more searches of a partition than the largest one did.
+- **Copysets had fallen apart.** Five of the largest organization's eight partitions had voters from two or three of them. Each replica's move was judged alone, so one could go while the others found no room.
+- **The 100th node** is the fourth of the last copyset, and is no idle spare: every node had 9.8 to 10.8 GB. Its zone has 34 nodes, which each hold 3% less than the others.
+- **Small organizations loaded first.** The mean node had 61% of its final text after a third of the load's time, and the largest organization's last splits came in the second half.
+
+## Options
+
+These are figures of arithmetic with those costs, for the largest organization's 41 GB and 7,260 queries a second. A machine has 7.5 cores, of which the router, the network and the writes take 2.3.
+
+| Layout of the largest organization | Cores of its nodes | If one of them is lost | Mean node | Most text on a node, GB |
+| --- | --- | --- | --- | --- |
+| 8 partitions without readers | 7.3 | 9.7 | 4.6 | 10.1 |
+| On nodes that hold nothing else | 6.5 | 8.8 | 4.6 | 11.7 |
+| The same with one reader each | 5.3 | 6.5 | 4.6 | 13.1 |
+| 12 partitions | 6.8 | 8.8 | 4.9 | 10.1 |
+| 16 partitions | 6.5 | 8.3 | 5.2 | 10.1 |
+| Three readers each, on top of other data | 5.3 | 5.8 | 4.6 | 15.2 |
+| Two readers each, counted as data | 5.5 | 6.2 | 4.6 | 11.0 |
+| **Three readers each, counted as data** | **5.1** | **5.5** | **4.6** | **11.4** |
+
+A loss is no rare case: about one machine in twenty lost over two cores to its host. One reader in a copyset would let a majority finish early, but its node is still late, and cannot give up whole partitions.
+Putting a small split organization on one copyset saves calls, but it is what made the busiest node. Not cutting it saves the searches too.
+
+## Design
+
+| Decision | Reason |
+| --- | --- |
+| The expected load has the fixed cost of a search | It comes from sizes alone, so it is there before the first query, and no data moves with the time of day. |
+| An organization's partition may have 60% of a node's mean data, up to 6 GiB | Fewer searches. A partition's width bounds its limit, so the last of four siblings no longer waits for 7 GiB. |
+| A partition with 1.4 times a mean node's searches on each voter gets three readers, in one copyset, when the load has ended | With one or two, their nodes gave up single replicas: 24 nodes had 3.1 to 3.6 peers in place of 2, and settled in 45 to 70 s. |
+| Readers count as data | Their nodes have no more to build than the others. They still add 12% to the bytes that a build copies. |
+| The measured share of the traffic can only lower the expectation | A large organization that nobody searches loses its readers. A small busy one gets them by [the measured load](readers.md), as before. |
+| A partition's moves to another copyset are judged together | Peers of a node fell from 4.9 to 2.9, and the busiest node from 1.56 to 1.16, with a better choice of the readers' nodes. |
+| The busiest nodes may exchange two partitions | Of 24 runs of `TestSearchesAndLeadersOfLargeOrganizationsSpreadOut`, 12 ended over 1.2 times the mean without exchanges, and one with them. That one had a partition of two split organizations, of which only the first was counted. |
+
+## The model
+
+`BenchmarkGrowth` runs the real planner and split policy. **All figures below are modelled,** as the mean and the worst of eight sets of names, for 338 GB on 100 nodes.
+In a *skewed* load, the smallest organizations are complete after 45% of the time. The model divides a partition's searches equally among its replicas.
+
+| | Before, even load | Skewed | Now, even load | Skewed |
+| --- | --- | --- | --- | --- |
+| Busiest node's cores over the mean, at the first query | 1.60; 1.72 | 1.63; 1.75 | **1.16; 1.17** | **1.15; 1.16** |
+| Cores of the mean node | 4.87 | 4.85 | **4.60** | **4.60** |
+| Partitions a query | 2.68 | 2.64 | 2.26 | 2.27 |
+| Heaviest node's data over the mean | 1.05; 1.13 | 1.08; 1.12 | 1.05; 1.08 | 1.04; 1.08 |
+| Peers of a node | 4.0 | 5.1 | 3.2 | 3.2 |
+| Load, s | 186; 195 | 205; 227 | 182; 182 | 210; 242 |
+| Then until settled, s | 17; 19 | 20; 48 | **62; 76** | **87; 110** |
+| Moved share of the data | 0.16 | 0.40 | 0.42 | 0.57 |
+| Fullest node at its peak, over the final mean without readers | 1.34; 1.85 | 1.65; 2.02 | 1.38; 1.44 | 1.69; 2.17 |
+
+The cost is the minute after a load, in which the readers are copied. Before, the same copies ran under the full traffic. With the earlier sizes of partitions, the mean node stays at 4.88 cores and the busiest has 1.23 times that.
+A round of the planner at 1,000 nodes takes 150 ms in place of 70.
+
+| Other clusters, even load | Busiest node: before; now | Mean cores: before; now |
+| --- | --- | --- |
+| 9 nodes, 20 GB | 1.02; 1.04 | 3.17; 3.05 |
+| 24 nodes, 84 GB | 1.09; 1.15 | 3.63; 3.46 |
+| 100 nodes, 6 TB, without readers | 1.18; 1.10 | 14.8; 14.7 |
+
+## What failed
+
+| Attempt | Outcome |
+| --- | --- |
+| Readers during the load, while they are small | They take their nodes' capacity for writes. The load took 204 s in place of 182, a skewed one 260 in place of 223, and neither settled sooner. |
+| Each reader starts when a suitable node is free | The nodes that had yet to get one took data meanwhile, and gave it up again: 118 s until settled. All readers are now queued in the map at once. |
+| Expected sizes in the planner, by 15 to 60 s | No lower peak, and up to a fifth more moves. |
+| A node's leaving replicas count against it after the load too | 10 to 20 s more until settled. During a load, they lowered the peak from 1.92 to 1.74, and the moved share from 0.71 to 0.58. |
+| Exchanges with the four least loaded nodes of each zone | They changed nothing: those nodes have few, large partitions. The search now visits the whole zone. |
