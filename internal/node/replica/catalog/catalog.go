@@ -59,6 +59,7 @@ func LoadAndVisit(reader store.Reader, partition *pb.StoredPartition, visit func
 	if err := reader.ScanStatisticsTables(keys, c.setStatisticsTable); err != nil {
 		return nil, err
 	}
+	defer c.prepareGrants()
 	return c, reader.ScanTextHints(keys, c.NewTextHintSetter())
 }
 

@@ -14,13 +14,16 @@ import (
 const (
 	// minIndexedDocuments is the size below which checking every match costs less than an index.
 	minIndexedDocuments = 128
+	// From minPreparedDocuments on, an organization has its index before it is searched. Searches without it take several
+	// times as long, so the first ones would saturate the node. A smaller one's first search starts a build of a few milliseconds.
+	minPreparedDocuments = 1 << 14
 	// A principal is common, and has a bitmap in place of a list, if more than one document in commonShare allows it.
 	commonShare = 32
-	// The index is built again after one grant for every documentsPerRecentGrant documents, and
-	// dropped after abandonFactor times as many.
-	documentsPerRecentGrant = 32
-	minRecentGrants         = 512
-	abandonFactor           = 4
+	// A search has the index built again after one grant for every documentsPerRecentGrant documents. Writes do so after
+	// unsearchedFactor times as many if the index is prepared, and drop it after abandonFactor times as many.
+	documentsPerRecentGrant         = 32
+	minRecentGrants                 = 512
+	unsearchedFactor, abandonFactor = 3, 4
 	// grantLists.minSetSize is minSetSize, and 1 more for every documentsPerSetElement documents.
 	minSetSize, documentsPerSetElement = 16, 8192
 	// A longer allow list is recorded as one grant to anyPrincipal, so the rate of builds does not grow with the width of ACLs.
@@ -60,7 +63,7 @@ func (v *View) getBitmapLength() int { return (int(v.documents.length) + 63) / 6
 
 // grantIndex finds the documents that allow a principal. Nothing is ever removed from it between
 // builds, so it names a superset of the readable documents of every view from lists.revision on.
-// An organization has one only while it is searched. Org.mutex guards it.
+// A small organization has one only while it is searched. Org.mutex guards it.
 type grantIndex struct {
 	// lists is nil during the first build.
 	lists *grantLists
@@ -88,7 +91,7 @@ func (o *Org) getRecentGrantLimitLocked() int {
 
 // recordGrantsLocked must be called whenever a document is created or gets another ACL.
 func (o *Org) recordGrantsLocked(ordinal Ordinal, allow principalList) {
-	if o.grants == nil {
+	if o.prepareGrantsLocked(); o.grants == nil {
 		return
 	}
 	addGrant := func(id principalID) {
@@ -113,17 +116,42 @@ func (o *Org) recordGrantsLocked(ordinal Ordinal, allow principalList) {
 func (o *Org) getGrants(subject *Subject, buffer [][]uint32) (lists *grantLists, recent [][]uint32, lastRelease keyspace.Timestamp) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.grants == nil {
-		o.grants = &grantIndex{}
-	}
-	if !o.isBuildingGrants && (o.grants.lists == nil || o.grants.recent.count > o.getRecentGrantLimitLocked()) {
-		o.isBuildingGrants = true
-		go o.buildGrants(o.grants, (*View).buildGrantLists)
-	}
+	o.startDueGrantBuildLocked(1)
 	for _, id := range subject.ids {
 		buffer = append(buffer, o.grants.recent.ordinals[id])
 	}
 	return o.grants.lists, append(buffer, o.grants.recent.ordinals[anyPrincipal]), o.grants.releases.findLastRelease(subject.names)
+}
+
+// prepareGrants must follow any change of the catalog that drops or bypasses the indexes of its organizations.
+func (c *Catalog) prepareGrants() {
+	for _, org := range c.GetOrgs() {
+		org.mutex.Lock()
+		org.prepareGrantsLocked()
+		org.mutex.Unlock()
+	}
+}
+
+func (o *Org) prepareGrantsLocked() {
+	if !o.isLoading && o.size.DocumentCount >= minPreparedDocuments {
+		o.startDueGrantBuildLocked(unsearchedFactor)
+	}
+}
+
+// startDueGrantBuildLocked starts a build if there are no lists, or over limitFactor times the limit of recent grants.
+func (o *Org) startDueGrantBuildLocked(limitFactor int) {
+	if o.grants == nil {
+		o.grants = &grantIndex{}
+	}
+	if o.isBuildingGrants || o.grants.lists != nil && o.grants.recent.count <= limitFactor*o.getRecentGrantLimitLocked() {
+		return
+	}
+	// A first build must not leave the cores to searches that are slow because they lack it.
+	var yielder *pressure.Yielder
+	if o.isBuildingGrants = true; o.grants.lists != nil {
+		yielder = &pressure.Yielder{}
+	}
+	go o.buildGrants(o.grants, func(view *View) *grantLists { return view.buildGrantLists(yielder) })
 }
 
 // buildGrants takes its view only once it has a slot, and does nothing if index has been dropped by then.
@@ -141,10 +169,10 @@ func (o *Org) buildGrants(index *grantIndex, buildLists func(*View) *grantLists)
 		*index = grantIndex{lists: lists, recent: index.sinceBuild, releases: index.releases}
 	}
 	o.isBuildingGrants = false
+	o.prepareGrantsLocked()
 }
 
-func (v *View) visitGrants(visit func(principalID, Ordinal)) {
-	var yielder pressure.Yielder
+func (v *View) visitGrants(yielder *pressure.Yielder, visit func(principalID, Ordinal)) {
 	for ordinal := range Ordinal(v.documents.length) {
 		yielder.Yield()
 		_, encoded := v.documents.getSlot(uint32(ordinal))
@@ -156,9 +184,9 @@ func (v *View) visitGrants(visit func(principalID, Ordinal)) {
 }
 
 // buildGrantLists is a counting sort by principal.
-func (v *View) buildGrantLists() *grantLists {
+func (v *View) buildGrantLists(yielder *pressure.Yielder) *grantLists {
 	var counts []uint32
-	v.visitGrants(func(id principalID, _ Ordinal) {
+	v.visitGrants(yielder, func(id principalID, _ Ordinal) {
 		if missing := int(id) + 1 - len(counts); missing > 0 {
 			counts = append(counts, make([]uint32, missing)...)
 		}
@@ -173,7 +201,7 @@ func (v *View) buildGrantLists() *grantLists {
 		lists.starts[id+1] = lists.starts[id] + counts[id]
 	}
 	lists.ordinals = make([]uint32, lists.starts[len(counts)])
-	v.visitGrants(func(id principalID, ordinal Ordinal) {
+	v.visitGrants(yielder, func(id principalID, ordinal Ordinal) {
 		if counts[id] > 0 {
 			lists.ordinals[lists.starts[id+1]-counts[id]] = uint32(ordinal)
 			counts[id]--

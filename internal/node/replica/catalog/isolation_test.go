@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/grant"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -147,7 +149,7 @@ func TestAGrantDuringABuildOfTheIndexIsKept(t *testing.T) {
 	o.grants, o.isBuildingGrants = &grantIndex{}, true
 	o.buildGrants(o.grants, func(view *View) *grantLists {
 		w.setACL(1, []string{"user:ann"})
-		return view.buildGrantLists()
+		return view.buildGrantLists(nil)
 	})
 	view := w.GetView(testOrg)
 	if granted := ListGranted(view.NewMatcher(view.ResolveUser("ann"), nil).GetGrants()); len(granted) != 1 {
@@ -173,6 +175,28 @@ func TestWideACLsCauseFewBuildsOfTheGrantIndex(t *testing.T) {
 		if delete(builds, nil); len(builds) == 0 || len(builds) > 1+writeCount/minRecentGrants {
 			t.Errorf("%d ACL writes caused %d builds", writeCount, len(builds))
 		}
+	})
+}
+
+func TestLargeOrganizationHasItsGrantIndexBeforeItsFirstSearch(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		hasGrants := func(documents *Catalog) bool {
+			synctest.Wait()
+			view := documents.GetView(testOrg)
+			return view.NewMatcher(view.ResolveUser("ann"), nil).GetGrants() != nil
+		}
+		w := newACLWriter()
+		for number := range uint64(3 * minPreparedDocuments) {
+			w.setACL(1+number, []string{fmt.Sprint("group:", number%100)})
+			if number == minPreparedDocuments-2 {
+				require.Nil(t, w.GetOrg(testOrg).grants)
+			}
+		}
+		require.True(t, hasGrants(w.Catalog), "after a load")
+		middle := keyspace.Key{OrgHash: keyspace.HashName(testOrg), DocumentHash: 3 * minPreparedDocuments / 2}
+		require.True(t, hasGrants(w.CopySuffix(middle)), "in the child of a split")
+		w.RemoveSuffix(middle, keyspace.Timestamp(w.clock+1))
+		require.True(t, hasGrants(w.Catalog), "in the parent of a split")
 	})
 }
 

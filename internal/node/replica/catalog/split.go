@@ -17,6 +17,7 @@ func (c *Catalog) CopySuffix(first keyspace.Key) *Catalog {
 			copied.size.Add(copied.orgs[org.Name].size)
 		}
 	}
+	copied.prepareGrants()
 	return copied
 }
 
@@ -36,6 +37,7 @@ func (c *Catalog) RemoveSuffix(first keyspace.Key, timestamp keyspace.Timestamp)
 			c.mutex.Unlock()
 		}
 	}
+	c.prepareGrants()
 	return changed
 }
 
