@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,14 +17,14 @@ import (
 	"github.com/genswitch/genswitch/internal/router"
 )
 
-const routerCount = 2
-
 // Config describes a simulated cluster.
 type Config struct {
 	// Directory gets the data, the credentials and the directory "logs".
 	Directory string
 	// Spare nodes are defined, but neither started nor members.
 	NodeCount, SpareNodeCount int
+	// RouterCount is 2 by default.
+	RouterCount int
 	// StartCluster sets the addresses, the directories, the credentials and the logger in copies of Node and Layout.
 	Node   node.Config
 	Layout node.InitializeConfig
@@ -52,7 +53,7 @@ func StartCluster(ctx context.Context, config Config) (*Cluster, error) {
 		c.Nodes = append(c.Nodes, c.defineNode(index+1))
 	}
 	c.Nodes, c.SpareNodes = slices.Clip(c.Nodes[:config.NodeCount]), c.Nodes[config.NodeCount:]
-	for index := range routerCount {
+	for index := range cmp.Or(config.RouterCount, 2) {
 		c.Routers = append(c.Routers, c.defineRouter(index+1))
 	}
 	if current := version.Current; config.StartsAtPreviousVersion {

@@ -66,14 +66,18 @@ type stream struct {
 	unreadBytes    int
 	isReaderClosed bool
 	reader, writer waiter
+	// readTime is the arrival of the last packet, after the stalls of receiver.
+	receiver *execution
+	readTime time.Time
 }
 
-func newStream() *stream {
-	return &stream{reader: waiter{timer: time.NewTimer(0)}, writer: waiter{timer: time.NewTimer(0)}}
+func newStream(receiver *execution) *stream {
+	return &stream{receiver: receiver, reader: waiter{timer: time.NewTimer(0)}, writer: waiter{timer: time.NewTimer(0)}}
 }
 
 func (s *stream) sendPacket(data []byte) {
-	sent := packet{bytes.Clone(data), time.Now().Add(minLatency + rand.N(maxLatency-minLatency))}
+	s.readTime = s.receiver.stalls.advanceReadTime(s.readTime, time.Now().Add(minLatency+rand.N(maxLatency-minLatency)))
+	sent := packet{bytes.Clone(data), s.readTime}
 	if s.packets, s.unreadBytes = append(s.packets, sent), s.unreadBytes+len(data); len(s.packets) == 1 {
 		s.reader.wakeAt(sent.arrivalTime)
 	}
@@ -206,7 +210,7 @@ func dialAddress(ctx context.Context, address string) (net.Conn, error) {
 	} else if l == nil || len(l.backlog) == backlogLength {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: syscall.ECONNREFUSED}
 	}
-	requests, responses := newStream(), newStream()
+	requests, responses := newStream(l.owner), newStream(getExecution())
 	l.backlog <- newConnection(l.owner, requests, responses, l.address)
 	return newConnection(getExecution(), responses, requests, l.address), nil
 }

@@ -26,6 +26,7 @@ const (
 type execution struct {
 	goroutines *goroutineSet
 	faults     *faultState
+	stalls     Stalls
 	// closers has the open sockets and locks, by the order of their creation.
 	closers     map[int]func() error
 	closerCount int
