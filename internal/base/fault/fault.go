@@ -29,6 +29,7 @@ const (
 	IgnoreWitnessBounds    Bug = "ignore-witness-bounds"
 	IgnoreAcknowledged     Bug = "ignore-acknowledged"
 	SkipConfirmation       Bug = "skip-confirmation"
+	IgnoreRemovedHits      Bug = "ignore-removed-hits"
 	IgnoreTokens           Bug = "ignore-tokens"
 	TrustGuessedGeneration Bug = "trust-guessed-generation"
 	AcceptMinority         Bug = "accept-minority"

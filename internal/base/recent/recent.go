@@ -2,7 +2,7 @@
 package recent
 
 // MinCount is the number of last elements that Append always keeps.
-const MinCount = 32
+const MinCount = 64
 
 // Append never modifies the elements of list. The result has at most 2*MinCount.
 func Append[T any](list []T, element T) []T {

@@ -29,25 +29,25 @@ func (x *Index) recordRemoval(m *member, document uint32) {
 }
 
 // IncludeRemoved makes l also propose texts that were recently removed from its view, and perhaps later ones, which Options.Accept must reject.
-// It returns false, and changes nothing, if one of them is no longer available. Afterwards, l must not count statistics or have a pinned document.
-func (l *Lookup) IncludeRemoved(texts []Text) bool {
+// It returns those that the view no longer has, or never had. Afterwards, l must not count statistics or have a pinned document.
+func (l *Lookup) IncludeRemoved(texts []Text) (missing []Text) {
 	if len(texts) == 0 {
-		return true
+		return nil
 	}
 	extended := *l.view
 	extended.segments = slices.Clone(extended.segments)
 	for _, text := range texts {
-		index := slices.IndexFunc(extended.removals, func(r removal) bool { return r.Text == text })
-		if index < 0 {
-			return false
+		var removed removal
+		if index := slices.IndexFunc(extended.removals, func(r removal) bool { return r.Text == text }); index >= 0 {
+			removed = extended.removals[index]
 		}
-		removed := extended.removals[index]
-		if index = slices.IndexFunc(extended.segments, func(s snapshot) bool { return s.id == removed.id }); index < 0 {
-			return false
+		if index := slices.IndexFunc(extended.segments, func(s snapshot) bool { return s.id == removed.id }); index >= 0 {
+			s := &extended.segments[index]
+			s.deleted = s.deleted[:min(len(s.deleted), removed.deleteCount)]
+		} else {
+			missing = append(missing, text)
 		}
-		s := &extended.segments[index]
-		s.deleted = s.deleted[:min(len(s.deleted), removed.deleteCount)]
 	}
 	l.view = &extended
-	return true
+	return missing
 }

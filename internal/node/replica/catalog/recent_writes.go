@@ -12,6 +12,7 @@ type Write struct {
 	Timestamp keyspace.Timestamp
 	// ReplacedTextTimestamp is that of the text that the write has replaced or deleted, or 0.
 	ReplacedTextTimestamp keyspace.Timestamp
+	DocumentHash          uint64
 	// Ordinal is noOrdinal for a membership.
 	Ordinal Ordinal
 	member  principalID

@@ -1,10 +1,12 @@
 package listing
 
 import (
+	"context"
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -20,6 +22,8 @@ type writeTracker struct {
 	// ordinalBits has bit ordinal%64 set for each of writes.
 	ordinalBits uint64
 	rejected    []catalog.Ordinal
+	// missingTexts are the replaced ones that the index lacks. Each is searched by itself.
+	missingTexts []search.Text
 }
 
 // TrackWritesAfter prepares FindHits to set s.LastDependency to confirmed or less, unless a later write may have changed the hits.
@@ -35,10 +39,10 @@ func (s *Search) TrackWritesAfter(confirmed keyspace.Timestamp, options *search.
 			replaced = append(replaced, search.Text{Ordinal: search.Ordinal(write.Ordinal), Timestamp: uint64(write.ReplacedTextTimestamp)})
 		}
 	}
-	if t.floor >= s.Documents.Revision || !s.Lookup.IncludeRemoved(replaced) {
+	if t.floor >= s.Documents.Revision {
 		return false
 	}
-	s.tracker = t
+	s.tracker, t.missingTexts = t, s.Lookup.IncludeRemoved(replaced)
 	return true
 }
 
@@ -59,10 +63,12 @@ func (t *writeTracker) addCandidates(candidates *bitset.BitSet) {
 	}
 }
 
-func (s *Search) findLastDependency(matcher *catalog.Matcher, hits []search.Hit) keyspace.Timestamp {
+func (s *Search) findLastDependency(ctx context.Context, matcher *catalog.Matcher, options *search.Options, hits []search.Hit) keyspace.Timestamp {
 	t := s.tracker
 	if t == nil {
 		return s.Documents.Revision
+	} else if fault.IsInjected(fault.IgnoreRemovedHits) {
+		t.rejected, t.missingTexts = nil, nil
 	}
 	timestamp := max(t.floor, matcher.FindLastDependency(t.writes, t.rejected))
 	for _, write := range t.writes {
@@ -70,5 +76,28 @@ func (s *Search) findLastDependency(matcher *catalog.Matcher, hits []search.Hit)
 			timestamp = max(timestamp, write.Timestamp)
 		}
 	}
+	minScore := options.MinScore
+	if len(hits) > 0 && len(hits) == options.Limit {
+		minScore = max(minScore, hits[len(hits)-1].Score)
+	}
+	for _, write := range slices.Backward(t.writes) {
+		if slices.Contains(t.missingTexts, search.Text{Ordinal: search.Ordinal(write.Ordinal), Timestamp: uint64(write.ReplacedTextTimestamp)}) {
+			// The first test spares the search of a text that the subject could never read.
+			dependency := matcher.FindLastDependency([]catalog.Write{write}, []catalog.Ordinal{write.Ordinal})
+			if dependency > timestamp && s.mayReachScore(ctx, write, search.Options{Statistics: options.Statistics, Limit: 1, After: options.After, MinScore: minScore}) {
+				timestamp = dependency
+			}
+		}
+	}
 	return timestamp
+}
+
+// mayReachScore returns false if the text that write has replaced is no match of at least options.MinScore.
+func (s *Search) mayReachScore(ctx context.Context, write catalog.Write, options search.Options) bool {
+	lookup := s.LookUpReplacedText(write)
+	if lookup == nil {
+		return true
+	}
+	hits, err := lookup.Search(ctx, options)
+	return err != nil || len(hits) > 0 && hits[0].Score >= options.MinScore
 }

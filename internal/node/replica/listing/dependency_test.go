@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/parser"
 	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 	"github.com/genswitch/genswitch/internal/testing/reference/lists"
@@ -26,6 +27,12 @@ func (s modelState) findPage(t *testing.T, request *pb.SearchRequest, user strin
 	listed := &Search{
 		Request: request, Filter: filter, Lookup: s.index.NewLookup(parser.ParseQuery(s.scheme, request.Query, false).Plan),
 		Documents: s.catalog, Subject: s.catalog.ResolveUser(user), Columns: s.columns,
+	}
+	listed.LookUpReplacedText = func(write catalog.Write) *search.Lookup {
+		builder, index := segment.NewBuilder(s.scheme), search.NewIndex()
+		builder.Add(segment.Document{ID: "replaced", Body: []byte(s.bodies[uint64(write.ReplacedTextTimestamp)])})
+		index.Add(builder.Finish(), []search.Ordinal{0})
+		return index.GetView().NewLookup(parser.ParseQuery(s.scheme, request.Query, false).Plan)
 	}
 	options := search.Options{Statistics: statistics, Limit: int(request.Limit)}
 	if confirmed != 0 {
@@ -54,20 +61,24 @@ func TestPageIsEqualInEveryStateFromItsLastDependencyOn(t *testing.T) {
 			m := newModel(t, uint64(seed))
 			m.writeRandomly(idCount, 2*idCount)
 			var states []modelState
+			// A replica may index several writes at once, and never the texts between them.
+			replica := *m
+			replica.index = search.NewIndex()
 			var independentCount, changedCount, searchCount int
-			for range 150 {
+			for range 300 {
 				if m.random.IntN(8) == 0 {
 					m.writeMembership()
 				} else {
-					m.writeRandomly(idCount, 1)
-				}
-				// A replica may index two writes at once, and never the text between them.
-				if m.random.IntN(4) == 0 {
-					continue
+					m.writeRandomly([]int{idCount, 2}[m.random.IntN(2)], 1)
 				}
 				m.updateIndex()
 				states = append(states, modelState{model: m, catalog: m.catalog.GetView(orgName), index: m.index.GetView(), documents: maps.Clone(m.documents)})
+				if m.random.IntN(2) == 0 {
+					continue
+				}
+				replica.updateIndex()
 				window, last := states[max(len(states)-2-m.random.IntN(5), 0):], states[len(states)-1]
+				last.index = replica.index.GetView()
 				for range 12 {
 					drawn := lists.DrawRequest(m.random)
 					request, user := &pb.SearchRequest{Limit: 1 + m.random.Uint32N(40)}, fmt.Sprint("u", m.random.IntN(8))
@@ -101,7 +112,7 @@ func TestWritesBeyondTheRecentOnesAreDependencies(t *testing.T) {
 	m := newModel(t, 1)
 	m.writeRandomly(600, 600)
 	start := m.catalog.GetView(orgName).Revision
-	m.writeRandomly(600, 200)
+	m.writeRandomly(600, 400)
 	view := m.catalog.GetView(orgName)
 	writes, floor := view.ListWritesAfter(start)
 	require.Greater(t, floor, start)

@@ -44,6 +44,8 @@ type model struct {
 	index     *search.Index
 	columns   *ColumnCache
 	documents map[string]modelDocument
+	// bodies has every text by its timestamp.
+	bodies    map[uint64]string
 	timestamp uint64
 }
 
@@ -62,7 +64,7 @@ func newModel(t testing.TB, seed uint64) *model {
 	require.NoError(t, err)
 	return &model{
 		t: t, random: rand.New(rand.NewPCG(seed, 1)), scheme: scheme, catalog: catalog.New(), index: search.NewIndex(),
-		columns: NewColumnCache(64 << 20), documents: map[string]modelDocument{},
+		columns: NewColumnCache(64 << 20), documents: map[string]modelDocument{}, bodies: map[uint64]string{},
 	}
 }
 
@@ -77,6 +79,7 @@ func (m *model) writeDocument(id string, next modelDocument) {
 		Document:  store.Document{Key: keyspace.GetDocumentKey(orgName, id), Org: orgName, ID: id, StoredDocument: stored},
 		Timestamp: keyspace.Timestamp(m.timestamp), PreviousTextTimestamp: keyspace.Timestamp(m.documents[id].textTimestamp),
 	})
+	m.bodies[next.textTimestamp] = next.body
 	if m.documents[id] = next; next.textTimestamp == 0 {
 		delete(m.documents, id)
 	}

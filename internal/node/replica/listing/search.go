@@ -30,6 +30,8 @@ type Search struct {
 	// These are those of pb.PartitionRead.
 	MaxWriteTimestamp, MinRejectionTimestamp keyspace.Timestamp
 	Columns                                  *ColumnCache
+	// LookUpReplacedText returns Lookup for an index of only the text that write has replaced, or nil. TrackWritesAfter requires it.
+	LookUpReplacedText func(write catalog.Write) *search.Lookup
 	// LastDependency is set by FindHits. The writes to documents and memberships after it have not changed the result.
 	LastDependency keyspace.Timestamp
 
@@ -63,7 +65,7 @@ func (s *Search) FindHits(ctx context.Context, options search.Options, answer *p
 	s.setOptions(&options, matcher, answer)
 	defer func() {
 		sectionTimestamp := matcher.GetSectionTimestamp()
-		s.LastDependency, answer.RejectionTimestamp = max(s.findLastDependency(matcher, hits), sectionTimestamp), max(answer.RejectionTimestamp, uint64(sectionTimestamp))
+		s.LastDependency, answer.RejectionTimestamp = max(s.findLastDependency(ctx, matcher, &options, hits), sectionTimestamp), max(answer.RejectionTimestamp, uint64(sectionTimestamp))
 	}()
 	isRanked := s.isRanked()
 	if answer.RejectionTimestamp = uint64(s.Documents.ACLRevision); isRanked && !s.Request.CountTotal {

@@ -142,6 +142,7 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	listed := &listing.Search{
 		Request: request, Filter: filter, Lookup: lookup, Documents: v.Catalog, Subject: subject, IsIndexStale: v.IsStale,
 		MaxWriteTimestamp: keyspace.Timestamp(limits.maxWriteTimestamp), MinRejectionTimestamp: keyspace.Timestamp(limits.minRejectionTimestamp), Columns: w.columns,
+		LookUpReplacedText: func(write catalog.Write) *search.Lookup { return w.lookUpReplacedText(v, write) },
 	}
 	// Counted statistics and corrections depend on every document, and no search proposes a document by the replaced value of a field.
 	if !w.tracksWrites || cmp.Or(request.Statistics, answer.Statistics).TableId == 0 || request.CorrectsTypos || len(w.query.Fields) > 0 ||
