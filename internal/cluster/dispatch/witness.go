@@ -15,9 +15,10 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
-// After a refused reply, the next minRefusalPenalty calls to its node pass barriers. Each further refusal in a row doubles that number.
+// After two refused replies in a row, the next calls to their node pass barriers. Each further refusal doubles their number. One refusal
+// only shows the start of a stall, which is over before the router's next call.
 // A node's own choice of a barrier has no penalty, which would outlast its reason and extend to the node's other partitions.
-const minRefusalPenalty, maxRefusalPenalty = 4, 64
+const maxRefusalPenalty = 64
 
 // witnessBackoff decides which calls to one node are witnessed. It is safe for concurrent use, but may then lose a count.
 type witnessBackoff struct{ penalty, remainingCount atomic.Int32 }
@@ -27,9 +28,9 @@ func (b *witnessBackoff) admitCall() bool {
 }
 
 func (b *witnessBackoff) recordRefusal() {
-	penalty := min(max(2*b.penalty.Load(), minRefusalPenalty), maxRefusalPenalty)
+	penalty := b.penalty.Load()
 	b.remainingCount.Store(penalty)
-	b.penalty.Store(penalty)
+	b.penalty.Store(min(max(2*penalty, 8), maxRefusalPenalty))
 }
 
 // CallWitnessed runs call, which reads partitionIDs on the node of attempt, and meanwhile asks other voters for their bounds. If those
@@ -60,6 +61,8 @@ func CallWitnessed[Reply interface{ GetNode() *pb.NodeReport }](ctx context.Cont
 		backoff.penalty.Store(0)
 		timings.WitnessCallCount, timings.WitnessWait = uint32(len(round.calls)), int64(time.Since(replyTime))
 		return reply, nil
+	case ctx.Err() != nil:
+		return reply, ctx.Err()
 	default:
 		backoff.recordRefusal()
 	}

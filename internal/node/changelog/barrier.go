@@ -20,8 +20,8 @@ type readRound struct {
 	readround.Round
 	creationTick int64
 	// From hedgeTime on, the round asks all voters and has ticks.
-	hedgeTime time.Time
-	isHedged  bool
+	hedgeTime           time.Time
+	isOverdue, isHedged bool
 	// index is the entry that the round waits to be compared, and with includesAwaited to be confirmed.
 	index                       uint64
 	includesAwaited, isCompared bool
@@ -283,7 +283,7 @@ func (b *readBarrier) advanceTick() {
 	case hasWaited(g.timing.RoundTimeoutTicks + 1):
 		b.failRounds(g.newNotReadyError("is too far behind its leader, or no majority confirms its state"))
 	case g.tick%g.timing.RetryTicks == 0 && hasWaited(g.timing.HeartbeatTicks):
-		b.askAllVoters()
+		b.askAllVoters(true)
 	}
 }
 

@@ -123,7 +123,7 @@ func (w *witnessedReads) awaitsAllVoters() bool {
 
 // getTimeout returns for how long the awaited members may follow a quorum. It is relative, so that it adds little to the writes' tail.
 func (w *witnessedReads) getTimeout() time.Duration {
-	return w.group.host.roundTrips.proposalTail.getEstimate() / 2
+	return min(w.group.host.roundTrips.proposalTail.getEstimate()/2, w.group.timing.TickInterval)
 }
 
 func (w *witnessedReads) setAwaited(member memberID, isAwaited bool) {
@@ -171,9 +171,16 @@ func (w *witnessedReads) skipMembers(index uint64, isLate func(member uint64) bo
 }
 
 // skipLateMembers lets index be confirmed without the members that have not reported it, and tells all members.
-func (w *witnessedReads) skipLateMembers(index uint64) {
+// Unless maySkipAll, it leaves those other than the leader to the leader. Each timer would otherwise find the stalls of all its links.
+func (w *witnessedReads) skipLateMembers(index uint64, maySkipAll bool) {
 	g := w.group
-	w.skipMembers(index, func(member uint64) bool { return !g.digests.checker.HasApplied(g.digests.getStatus(), member, index) })
+	isLate := func(member uint64) bool {
+		return (maySkipAll || memberID(member) == g.leader) && !g.digests.checker.HasApplied(g.digests.getStatus(), member, index)
+	}
+	if !maySkipAll && !slices.ContainsFunc(g.digests.checker.GetAwaitedMembers(), isLate) {
+		return
+	}
+	w.skipMembers(index, isLate)
 	for _, member := range raftgroup.SubtractMembers(raftgroup.ListMembers(g.state.Membership), uint64(g.memberID)) {
 		if digest := g.digests.describeDigest(memberID(member), g.appliedIndex); digest != nil {
 			digest.HasTimedOut = true
