@@ -16,6 +16,24 @@ type Write struct {
 	// Ordinal is noOrdinal for a membership.
 	Ordinal Ordinal
 	member  principalID
+	// The document's allow list was previousAllow[:previousAllowBytes] before the write, unless it is longer than that array.
+	previousAllow      [maxRecordedListBytes - 1]byte
+	previousAllowBytes uint8
+}
+
+// newDocumentWriteLocked must precede the write to ordinal.
+func (o *Org) newDocumentWriteLocked(ordinal Ordinal, documentHash uint64) Write {
+	write := Write{Ordinal: ordinal, DocumentHash: documentHash}
+	_, previous := o.documents.getSlot(uint32(ordinal))
+	allow, _, _ := payload(previous).cutACL()
+	copy(write.previousAllow[:], allow)
+	write.previousAllowBytes = uint8(min(len(allow), maxRecordedListBytes))
+	return write
+}
+
+// mayHaveAllowed returns false if subject, whose grants are g, could not read the document just before write. That holds for the writes after g.floor.
+func (g *subjectGrants) mayHaveAllowed(subject *Subject, write *Write) bool {
+	return g.lists == nil || int(write.previousAllowBytes) > len(write.previousAllow) || subject.holdsAny(write.previousAllow[:write.previousAllowBytes])
 }
 
 const noOrdinal = ^Ordinal(0)
@@ -68,7 +86,7 @@ func (m *Matcher) FindLastDependency(writes []Write, rejected []Ordinal) keyspac
 			if grants == nil {
 				grants = new(m.loadGrants())
 			}
-			if timestamp = max(timestamp, grants.floor); grants.contains(write.Ordinal) {
+			if timestamp = max(timestamp, grants.floor); grants.contains(write.Ordinal) && grants.mayHaveAllowed(m.subject, &write) {
 				timestamp = max(timestamp, write.Timestamp)
 			}
 		}

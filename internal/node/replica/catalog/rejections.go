@@ -58,7 +58,7 @@ func (m *Matcher) GetRejectionTimestamp() keyspace.Timestamp {
 	return min(max(m.grantsTimestamp, m.findLastLoss()), m.view.ACLRevision)
 }
 
-// findLastLoss returns a position at or after the last write to each rejected document that the subject could read since then.
+// findLastLoss returns a position at or after each write with which the subject has lost a rejected document.
 // Most rejected documents were never readable: the newest segments are too small for masks.
 func (m *Matcher) findLastLoss() keyspace.Timestamp {
 	l := &m.rejections
@@ -67,11 +67,19 @@ func (m *Matcher) findLastLoss() keyspace.Timestamp {
 	}
 	grants := m.loadGrants()
 	timestamp := max(l.floor, grants.floor)
+	writes, writeFloor := m.view.ListWritesAfter(timestamp)
 	for _, rejected := range l.recent {
 		if rejected.writeTimestamp <= timestamp {
 			break
-		} else if grants.contains(rejected.ordinal) {
-			return rejected.writeTimestamp
+		} else if !grants.contains(rejected.ordinal) {
+			continue
+		}
+		// A popular document is written all the time, and has been granted to most groups at some time.
+		timestamp = max(timestamp, min(writeFloor, rejected.writeTimestamp))
+		for i := range writes {
+			if writes[i].Ordinal == rejected.ordinal && grants.mayHaveAllowed(m.subject, &writes[i]) {
+				timestamp = max(timestamp, writes[i].Timestamp)
+			}
 		}
 	}
 	return min(timestamp, l.recent[0].writeTimestamp)
