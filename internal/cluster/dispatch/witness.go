@@ -15,10 +15,10 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
-// After two refused replies in a row, the next calls to their node pass barriers. Each further refusal doubles their number. One refusal
+// After two refused replies in a row, the next minRefusalPenalty calls to their node pass barriers. Each further refusal doubles their number. One refusal
 // only shows the start of a stall, which is over before the router's next call.
 // A node's own choice of a barrier has no penalty, which would outlast its reason and extend to the node's other partitions.
-const maxRefusalPenalty = 64
+const minRefusalPenalty, maxRefusalPenalty = 8, 64
 
 // witnessBackoff decides which calls to one node are witnessed. It is safe for concurrent use, but may then lose a count.
 type witnessBackoff struct{ penalty, remainingCount atomic.Int32 }
@@ -30,7 +30,7 @@ func (b *witnessBackoff) admitCall() bool {
 func (b *witnessBackoff) recordRefusal() {
 	penalty := b.penalty.Load()
 	b.remainingCount.Store(penalty)
-	b.penalty.Store(min(max(2*penalty, 8), maxRefusalPenalty))
+	b.penalty.Store(min(max(2*penalty, minRefusalPenalty), maxRefusalPenalty))
 }
 
 // CallWitnessed runs call, which reads partitionIDs on the node of attempt, and meanwhile asks other voters for their bounds. If those

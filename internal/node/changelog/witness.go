@@ -122,8 +122,9 @@ func (w *witnessedReads) awaitsAllVoters() bool {
 }
 
 // getTimeout returns for how long the awaited members may follow a quorum. It is relative, so that it adds little to the writes' tail.
+// Half of it skipped four times as many members, and made the writes no faster.
 func (w *witnessedReads) getTimeout() time.Duration {
-	return min(w.group.host.roundTrips.proposalTail.getEstimate()/2, w.group.timing.TickInterval)
+	return min(w.group.host.roundTrips.proposalTail.getEstimate(), w.group.timing.TickInterval)
 }
 
 func (w *witnessedReads) setAwaited(member memberID, isAwaited bool) {
@@ -155,7 +156,7 @@ func (w *witnessedReads) receiveDigest(sender memberID, digest *pb.RaftDigest) {
 		w.setAwaited(sender, false)
 	case !w.isAwaited(sender):
 		peer := g.getPeer(sender)
-		isSlow := peer.isCatchingUp || peer.health.Delay >= max(g.timing.SlowDelay, min(w.getTimeout(), g.timing.TickInterval))
+		isSlow := peer.isCatchingUp || peer.health.Delay >= max(g.timing.SlowDelay, w.getTimeout())
 		w.setAwaited(sender, !isSlow && raftgroup.ContainsMember(g.state.Membership, sender) && peer.lateness.admitPeer(digest.AppliedIndex))
 	}
 }

@@ -111,6 +111,29 @@ func TestFollowerConfirmsWithoutAwaitedLeaderThatIsSilent(t *testing.T) {
 	})
 }
 
+func TestFollowerThatDoesNotHearFromAMemberLeavesItsSkipToTheLeader(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		c.startWitnessedReads(nodeA, nodeB, nodeC)
+		confirmedIndex := c.getStatus(nodeA, 1).AppliedIndex
+		var hasSkipped atomic.Bool
+		c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
+			hasSkipped.CompareAndSwap(false, message.Digest.GetHasTimedOut())
+			if message.Digest != nil {
+				message.Digest.ConfirmedIndex = confirmedIndex
+			}
+			return path != link{c.nodes[nodeC].address, c.nodes[nodeB].address}
+		})
+		c.appendValues(1, 1, 0)
+		group, _ := c.findReplica(nodeB, 1)
+		group.RequestConfirmation(confirmedIndex + 1)
+		time.Sleep(testTiming.TickInterval)
+		require.Equal(t, confirmedIndex, group.GetConfirmedIndex())
+		require.False(t, hasSkipped.Load())
+		// The leader's confirmation may never arrive.
+		require.NoError(t, group.ConfirmState(t.Context(), confirmedIndex+1))
+	})
+}
+
 func TestMemberWithoutWitnessedReadsCostsNoMessages(t *testing.T) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
 		var requestCount atomic.Int64

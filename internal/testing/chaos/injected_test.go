@@ -44,6 +44,7 @@ var injectedDefects = []injectedDefect{
 	{[]fault.Bug{fault.IgnoreAwaitedMembers}, searchSkippedReplica, []history.Rule{history.RuleNoOlderVersion}},
 	{[]fault.Bug{fault.IgnoreWitnessBounds}, searchSkippedReplica, []history.Rule{history.RuleNoOlderVersion}},
 	{[]fault.Bug{fault.SkipConfirmation}, searchUnconfirmedPut, []history.Rule{history.RuleNoOlderVersion}},
+	{[]fault.Bug{fault.IgnoreRemovedHits}, searchUnconfirmedDelete, nil},
 	{[]fault.Bug{fault.AcceptMinority}, cutOverWithoutMajority, nil},
 	{[]fault.Bug{fault.IgnoreTokens}, grantAfterRemovalDuringSearch, []history.Rule{history.RuleNoLeak}},
 	{[]fault.Bug{fault.TrustGuessedGeneration}, searchWithOutdatedMap, []history.Rule{history.RuleNoEarlierRoute}},
@@ -73,7 +74,7 @@ func (d injectedDefect) getName() string { return string(d.bugs[len(d.bugs)-1]) 
 
 // adaptConfig gives tables of statistics to a defect of their read protocol.
 func (d injectedDefect) adaptConfig(config Config) Config {
-	if slices.Contains([]fault.Bug{fault.TrustGuessedUser, fault.TrustGuessedGeneration, fault.IgnoreTokens}, d.bugs[0]) {
+	if slices.Contains([]fault.Bug{fault.TrustGuessedUser, fault.TrustGuessedGeneration, fault.IgnoreTokens, fault.IgnoreRemovedHits}, d.bugs[0]) {
 		config.TableDocumentCount = 20
 	}
 	return config

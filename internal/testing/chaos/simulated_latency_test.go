@@ -33,10 +33,12 @@ var (
 const (
 	editsPerPartitionSecond, aclsPerPartitionSecond, membershipsPerSecond, searchesPerRouterSecond = 380, 32, 108, 73
 
-	busyOrg                                          = "busy"
-	busyRouterCount, busyNodesPerPartition           = 6, 7
-	agentCount, teamCount, busyDocumentsPerPartition = 400, 20, 400
-	topicCount                                       = 40
+	busyOrg                                = "busy"
+	busyRouterCount, busyNodesPerPartition = 6, 7
+	agentCount, teamCount                  = 400, 20
+	// With over a tenth of edited documents, the table of statistics would be replaced all the time.
+	settledPerPartition, editedPerPartition = 2400, 150
+	topicCount                              = 40
 )
 
 // buildStalls gives a plain round trip about the median of 9 ms and the p99 of 60 ms that it has during a build at the full load. Machines differ.
@@ -68,7 +70,7 @@ func (b *busyTraffic) drawACL() *client.ACL {
 
 // drawEditedID follows Zipf's law over 800,000 documents for each partition, of which the less popular share IDs.
 func drawEditedID() string {
-	return fmt.Sprint("edited", int(math.Pow(float64(800_000**busyPartitionCount), rand.Float64()))%(busyDocumentsPerPartition**busyPartitionCount))
+	return fmt.Sprint("edited", int(math.Pow(float64(800_000**busyPartitionCount), rand.Float64()))%(editedPerPartition**busyPartitionCount))
 }
 
 func drawQuery() string {
@@ -76,16 +78,18 @@ func drawQuery() string {
 }
 
 func drawEditedBody() string {
-	return drawQuery() + " " + drawQuery() + strings.Repeat(" filler", 100)
+	return drawQuery() + " " + drawQuery() + strings.Repeat(" filler", 40)
 }
 
 func (b *busyTraffic) loadDocuments(ctx context.Context) {
 	var operations []client.Operation
-	for i := range busyDocumentsPerPartition * *busyPartitionCount {
+	for i := range settledPerPartition * *busyPartitionCount {
 		// Every user can read the settled documents, which have the best scores.
 		acl, body := &client.ACL{Version: 1, Allow: []string{"everyone"}}, fmt.Sprint("topic", i%topicCount, strings.Repeat(" filler", rand.IntN(10)))
 		operations = append(operations, client.Operation{Op: client.OpPut, Org: busyOrg, ID: fmt.Sprint("settled", i), Version: 1, Body: body, ACL: acl})
-		acl = b.drawACL()
+	}
+	for i := range editedPerPartition * *busyPartitionCount {
+		acl := b.drawACL()
 		operations = append(operations, client.Operation{Op: client.OpPut, Org: busyOrg, ID: fmt.Sprint("edited", i), Version: acl.Version, Body: drawEditedBody(), ACL: acl})
 	}
 	for i := range agentCount {
@@ -198,6 +202,9 @@ func TestSimulatedBusyOrganizationNeedsFewRoundsAndBarriers(t *testing.T) {
 			sorted := slices.Sorted(slices.Values(b.latencies[name]))
 			t.Logf("%s: p50 %.0f, p90 %.0f, p99 %.0f ms", name, sorted[len(sorted)/2], sorted[len(sorted)*9/10], sorted[len(sorted)*99/100])
 		}
+		// A search of an agent whose groups have just changed takes a second round, as does one that meets a new index of grants.
+		require.Less(t, report.MeanWork.Rounds, 1.1+0.02*float64(partitionCount))
+		require.Less(t, report.MeanWork.Barriers, 0.2*report.MeanWork.Calls)
 		stop()
 		b.requests.Wait()
 	})
