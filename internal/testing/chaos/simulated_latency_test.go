@@ -41,9 +41,10 @@ const (
 	topicCount                              = 40
 )
 
-// buildStalls gives a plain round trip about the median of 9 ms and the p99 of 60 ms that it has during a build at the full load. Machines differ.
-func buildStalls() simulator.Stalls {
-	factor, millisecond := math.Exp(rand.NormFloat64()/2-0.125), *busyDelayFactor*float64(time.Millisecond)
+// buildStalls gives a plain round trip about the median of 9 ms and the p99 of 60 ms that it has during a build at the full load. factor
+// scales the share of the stalls.
+func buildStalls(factor float64) simulator.Stalls {
+	millisecond := *busyDelayFactor * float64(time.Millisecond)
 	return simulator.Stalls{MeanWait: time.Duration(4 * millisecond), MeanStall: time.Duration(22 * millisecond), ConnectionShare: 0.04 * factor, PauseShare: 0.015 * factor}
 }
 
@@ -183,11 +184,12 @@ func TestSimulatedBusyOrganizationNeedsFewRoundsAndBarriers(t *testing.T) {
 		b.startRequests(ctx, "search", 40, b.sendSearch)
 		readerCount := b.waitForReaders(ctx)
 
+		machines := rand.New(rand.NewPCG(*firstSimulatedSeed, 0))
 		for _, p := range slices.Concat(started.Nodes, started.Routers) {
-			p.StartStalls(ctx, buildStalls())
+			p.StartStalls(ctx, buildStalls(math.Exp(machines.NormFloat64()/2-0.125)))
 			require.NoError(t, p.SetFaults(fault.Plan{SyncDelay: time.Duration(*busyDelayFactor * float64(8*time.Millisecond))}))
 		}
-		simulator.SetOwnStalls(buildStalls())
+		simulator.SetOwnStalls(buildStalls(1))
 		b.startRequests(ctx, "search", searchesPerRouterSecond*busyRouterCount-40, b.sendSearch)
 		b.startRequests(ctx, "edit", editsPerPartitionSecond*partitionCount, b.sendEdit)
 		b.startRequests(ctx, "revocation", aclsPerPartitionSecond*partitionCount, b.sendACL)
