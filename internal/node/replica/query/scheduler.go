@@ -17,6 +17,8 @@ const (
 	timeSlice = 2 * time.Millisecond
 	// A search yields to later ones of its organization until it has taken slowdownFactor times as long as it has run.
 	slowdownFactor = 4
+	// Until a long query is that old, its factor is 1: it can still be on time, but can afford to wait less than short ones.
+	maxUrgentAge = 100 * time.Millisecond
 	// maxSlotWait bounds the wait for the first time slice.
 	maxSlotWait = 500 * time.Millisecond
 	// maxTicketsPerCore bounds an organization's searches.
@@ -201,7 +203,9 @@ func (s *scheduler) endSliceLocked(t *ticket) {
 	t.org.runningCount--
 	elapsed := time.Since(t.sliceStart)
 	t.isRunning, t.usedTime, t.org.usedTime = false, t.usedTime+elapsed, t.org.usedTime+elapsed
-	t.dueTime = t.dueTime.Add(slowdownFactor * elapsed)
+	if t.dueTime = t.dueTime.Add(elapsed); !t.isLongQuery || time.Since(t.creationTime) > maxUrgentAge {
+		t.dueTime = t.dueTime.Add((slowdownFactor - 1) * elapsed)
+	}
 	s.meter.RecordRunTime(t.org.name, elapsed, t.sliceStart.Add(elapsed))
 }
 

@@ -197,6 +197,40 @@ func TestLongSearchesDelayAShortOneOfTheirOrgByOneSlice(t *testing.T) {
 	})
 }
 
+// One query in 50 is long. They need 90% of the slots, and arrive in the bursts that follow stalls of 10 ms.
+func TestBusyOrgStarvesNeitherLongNorShortQueries(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		const searchCount, longDuration, utilization = 40_000, 30 * time.Millisecond, 0.9
+		s, random := newTestScheduler(), rand.New(rand.NewPCG(1, 1))
+		var mutex sync.Mutex
+		latencies := map[bool][]time.Duration{}
+		var clients sync.WaitGroup
+		arrival := time.Now()
+		for range searchCount {
+			arrival = arrival.Add(time.Duration(random.ExpFloat64() * float64(49*time.Millisecond+longDuration) / 50 / testCoreCount / utilization))
+			if time.Sleep(time.Until(arrival)); random.IntN(300) == 0 {
+				time.Sleep(10 * time.Millisecond)
+			}
+			isLong := random.IntN(50) == 0
+			clients.Go(func() {
+				start := time.Now()
+				_, err := runQuery(t.Context(), s, "hot", map[bool]time.Duration{false: time.Millisecond, true: longDuration}[isLong], isLong)
+				assert.NoError(t, err)
+				mutex.Lock()
+				defer mutex.Unlock()
+				latencies[isLong] = append(latencies[isLong], time.Since(start))
+			})
+		}
+		clients.Wait()
+		getQuantile := func(isLong bool, percent int) time.Duration {
+			return slices.Sorted(slices.Values(latencies[isLong]))[len(latencies[isLong])*percent/100]
+		}
+		// That median is the p99 of all queries.
+		require.Less(t, getQuantile(true, 50), 2*longDuration)
+		require.Less(t, getQuantile(false, 99), 25*time.Millisecond)
+	})
+}
+
 // One query in 50 is long, and those need as much time as all others together.
 func TestOverloadRefusesOnlyLongQueries(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
