@@ -39,10 +39,13 @@ func (c *Controller) StartPermissionWait() Wait {
 }
 
 // End records the wait.
-func (w Wait) End() {
+func (w Wait) End() { w.EndExcluding(0) }
+
+// EndExcluding is End for a wait that has included deliberateDelay.
+func (w Wait) EndExcluding(deliberateDelay time.Duration) {
 	w.counters.pendingCount.Add(-1)
 	w.counters.finishedCount.Add(1)
-	w.counters.addDuration(time.Since(w.start) - w.tolerance)
+	w.counters.addDuration(time.Since(w.start) - w.tolerance - deliberateDelay)
 }
 
 // RecordSearch notes a call of a search that has waited for wait, besides its own work.

@@ -26,6 +26,8 @@ type digestExchange struct {
 	isOutvoted bool
 	// awaitedRequestIndex is the last index for which the awaited members were asked.
 	awaitedRequestIndex uint64
+	// announcedIndex is the greatest argument of announceConfirmation.
+	announcedIndex uint64
 }
 
 func (d *digestExchange) getStatus() divergence.Status {
@@ -92,6 +94,20 @@ func (d *digestExchange) requestDigests(index uint64, includesAwaited bool) {
 	for _, member := range d.checker.GetAwaitedMembers() {
 		if !slices.Contains(voters, memberID(member)) && !d.checker.HasApplied(d.getStatus(), member, index) {
 			d.sendDigest(memberID(member), index)
+		}
+	}
+}
+
+// announceConfirmation tells the awaited members of a rise of confirmedIndex. Their searches would otherwise ask all members for their
+// digests until the next append, and wait a round trip for those.
+func (d *digestExchange) announceConfirmation(confirmedIndex uint64) {
+	if confirmedIndex <= d.announcedIndex {
+		return
+	}
+	d.announcedIndex = confirmedIndex
+	for _, member := range d.checker.GetAwaitedMembers() {
+		if memberID(member) != d.group.memberID {
+			d.sendDigest(memberID(member), 0)
 		}
 	}
 }

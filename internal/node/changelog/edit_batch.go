@@ -1,9 +1,19 @@
 package changelog
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 )
+
+// fullBatchEditCount edits share nearly all that a batch can save. More would delay the search that indexes them, and fill an
+// organization's share of the admitted edits.
+const fullBatchEditCount = 16
+
+var errEditNotAppended = errors.New("the batch has not appended the edit")
 
 // editBatcher proposes the edits of all groups of a node together, so that they share frames, syncs and rounds of indexing. A batch
 // starts once an edit of the previous one has ended. So a sequential writer never waits, and batches grow as the cluster gets slower.
@@ -15,64 +25,125 @@ type editBatcher struct {
 }
 
 type editBatch struct {
-	edits []*batchedEdit
-	// started is closed when all edits have been appended or refused, and ended by markEnded.
-	started, ended chan struct{}
-	markEnded      func()
-	// deadline bounds the wait of the following batch, since all groups of this one may have stalled.
-	deadline time.Time
+	// editBatcher.mutex guards these.
+	edits     []*batchedEdit
+	editCount int
+	startTime time.Time
+	// filled is closed by edit number fullBatchEditCount, and ended by markEnded.
+	filled, ended chan struct{}
+	markEnded     func()
 }
 
 // batchedEdit is one proposal's part in a batch.
 type batchedEdit struct {
-	group     *Group
-	batch     *editBatch
-	change    func()
-	isRunning bool
+	proposal
+	ctx            context.Context
+	group          *Group
+	data           []byte
+	recoveryNumber uint64
 }
 
-// update is Group.update. Its first call runs in the node's next batch.
-func (e *batchedEdit) update(change func()) (isRunning bool) {
-	if e.batch != nil {
-		return e.group.update(change)
+// ProposeEdit is Group.ProposeUnlessRecovered with ClassEdit, for data that may wait for the node's next batch. With fillsBatch, a batch
+// that is not full also waits for further edits. fillDelay is that wait, which says nothing about the node's load.
+func ProposeEdit(ctx context.Context, g *Group, data []byte, recoveryNumber uint64, fillsBatch bool) (result any, fillDelay time.Duration, err error) {
+	edit := &batchedEdit{proposal: *newProposal(), ctx: ctx, group: g, data: data, recoveryNumber: recoveryNumber}
+	arrivalTime, b := time.Now(), &g.host.editBatches
+	batch, isFirst := b.addEdit(edit)
+	if isFirst {
+		b.waitUntilDue(g.host, fillsBatch)
+		b.startNextBatch(g.host)
 	}
-	host, b := e.group.host, &e.group.host.editBatches
+	result, err = g.proposals.waitForResult(ctx, &edit.proposal)
+	if batch.markEnded(); errors.Is(err, errEditNotAppended) {
+		result, err = g.ProposeUnlessRecovered(ctx, data, ClassEdit, recoveryNumber)
+	}
 	b.mutex.Lock()
-	isFirst, previous := b.next == nil, b.last
-	if isFirst {
-		ended := make(chan struct{})
-		b.next = &editBatch{started: make(chan struct{}), ended: ended, markEnded: sync.OnceFunc(func() { close(ended) })}
+	defer b.mutex.Unlock()
+	if fillsBatch {
+		fillDelay = max(batch.startTime.Sub(arrivalTime), 0)
 	}
-	e.batch, e.change = b.next, change
-	e.batch.edits = append(e.batch.edits, e)
-	b.mutex.Unlock()
-	if isFirst {
-		previous.waitForEnd()
-		b.startNextBatch(host)
-	}
-	<-e.batch.started
-	return e.isRunning
+	return result, fillDelay, err
 }
 
-// waitForEnd returns at once if b is nil.
-func (b *editBatch) waitForEnd() {
-	if b != nil {
+// addEdit returns the batch of edit. Its first edit must start it.
+func (b *editBatcher) addEdit(edit *batchedEdit) (_ *editBatch, isFirst bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.next == nil {
+		ended := make(chan struct{})
+		b.next = &editBatch{filled: make(chan struct{}), ended: ended, markEnded: sync.OnceFunc(func() { close(ended) })}
+	}
+	b.next.edits = append(b.next.edits, edit)
+	if b.next.editCount++; b.next.editCount == fullBatchEditCount {
+		close(b.next.filled)
+	}
+	return b.next, b.next.editCount == 1
+}
+
+// waitUntilDue waits for at most a tick after the start of the last batch, all of whose groups may have stalled.
+func (b *editBatcher) waitUntilDue(host *Host, fillsBatch bool) {
+	b.mutex.Lock()
+	last, next := b.last, b.next
+	b.mutex.Unlock()
+	if last == nil {
+		return
+	}
+	waitUntilClosed(last.ended, last.startTime.Add(host.timing.TickInterval/2))
+	b.mutex.Lock()
+	hasConcurrentEdits := last.editCount > 1 || next.editCount > 1
+	b.mutex.Unlock()
+	if fillsBatch && hasConcurrentEdits {
+		// The interval is relative, so that writers that wait for each reply lose little on a fast network.
+		waitUntilClosed(next.filled, last.startTime.Add(min(host.roundTrips.proposalTail.getEstimate(), host.timing.TickInterval)))
+	}
+}
+
+func waitUntilClosed(channel <-chan struct{}, deadline time.Time) {
+	if timeout := time.Until(deadline); timeout > 0 {
 		select {
-		case <-b.ended:
-		case <-time.After(time.Until(b.deadline)):
+		case <-channel:
+		case <-time.After(timeout):
 		}
 	}
 }
 
 func (b *editBatcher) startNextBatch(host *Host) {
 	b.mutex.Lock()
-	batch, edits := b.next, b.next.edits
-	batch.edits, batch.deadline = nil, time.Now().Add(host.timing.TickInterval/2)
-	b.next, b.last = nil, batch
+	edits := b.next.edits
+	b.next.edits, b.next.startTime = nil, time.Now()
+	b.next, b.last = nil, b.next
 	b.mutex.Unlock()
-	defer close(batch.started)
-	for _, edit := range edits {
-		edit.isRunning = edit.group.updateWithoutFlush(edit.change)
+	slices.SortStableFunc(edits, func(a, b *batchedEdit) int { return cmp.Compare(a.group.id, b.group.id) })
+	for len(edits) > 0 {
+		// The backlog counts the entries of an update only at its end.
+		g, count := edits[0].group, 1
+		for count < min(len(edits), fullBatchEditCount) && edits[count].group == g {
+			count++
+		}
+		g.updateWithoutFlush(func() { g.proposals.appendEdits(edits[:count]) })
+		for _, edit := range edits[:count] {
+			if edit.id.Index == 0 {
+				edit.finishRound(errEditNotAppended)
+			}
+		}
+		edits = edits[count:]
 	}
 	host.messenger.flushMessages()
+}
+
+// appendEdits gives an entry ID to each edit that can be admitted at once. All share one append to each follower.
+func (q *proposalQueue) appendEdits(edits []*batchedEdit) {
+	if q.checkProposal(ClassEdit) != nil || len(q.admissionLocks[ClassEdit]) > 0 || q.backlog.CheckCapacity(ClassEdit) != nil {
+		return
+	}
+	proposals, records := make([]*proposal, 0, len(edits)), make([][]byte, 0, len(edits))
+	for _, edit := range edits {
+		// An edit whose caller has returned must not follow that caller's next proposal.
+		if edit.ctx.Err() == nil && edit.recoveryNumber == q.group.getRecoveryNumber() {
+			proposals, records = append(proposals, &edit.proposal), append(records, edit.data)
+		}
+	}
+	if len(records) > 0 {
+		_ = q.appendProposals(proposals, records, ClassEdit) // Each edit then proposes alone, and gets the error.
+	}
 }

@@ -1,60 +1,182 @@
 package changelog
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-func TestSequentialEditsWaitForNoBatch(t *testing.T) {
+// batchTest proposes to the leader of group 1, whose writes have recently been slow.
+type batchTest struct {
+	*testCluster
+	group      *Group
+	machine    *testMachine
+	firstIndex uint64
+	proposals  sync.WaitGroup
+}
+
+func runBatchTest(t *testing.T, test func(*testing.T, *batchTest)) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
-		group, _ := c.findReplica(c.waitForLeader(1), 1)
-		measureProposals := func(class Class) time.Duration {
-			start := time.Now()
-			for range 20 {
-				_, err := group.ProposeUnlessRecovered(t.Context(), encodeValue(c.lastValue.Add(1), 0), class, 0)
-				require.NoError(t, err)
-			}
-			return time.Since(start)
+		b := &batchTest{testCluster: c}
+		c.appendValues(1, 1, 0)
+		b.group, b.machine = c.findReplica(c.waitForLeader(1), 1)
+		b.group.update(func() { b.firstIndex = b.group.state.LastIndex })
+		b.group.host.roundTrips.proposalTail.estimate.Store(int64(time.Second))
+		test(t, b)
+		b.proposals.Wait()
+	})
+}
+
+func (b *batchTest) proposeEdit(fillsBatch bool) (fillDelay time.Duration) {
+	value := b.lastValue.Add(1)
+	length, fillDelay, err := ProposeEdit(b.t.Context(), b.group, encodeValue(value, 0), 0, fillsBatch)
+	if assert.NoError(b.t, err) {
+		assert.Equal(b.t, value, b.machine.getValues()[length.(int)-1])
+	}
+	return fillDelay
+}
+
+func (b *batchTest) startEdits(count int, fillsBatch bool) {
+	for range count {
+		b.proposals.Go(func() { b.proposeEdit(fillsBatch) })
+	}
+}
+
+func (b *batchTest) startProposal(class Class) {
+	b.proposals.Go(func() {
+		_, err := b.group.Propose(b.t.Context(), encodeValue(b.lastValue.Add(1), 0), class)
+		assert.NoError(b.t, err)
+	})
+}
+
+func (b *batchTest) countEntriesAfter(delay time.Duration) (count int) {
+	time.Sleep(delay)
+	synctest.Wait()
+	b.group.update(func() { count = int(b.group.state.LastIndex - b.firstIndex) })
+	return count
+}
+
+// startConcurrentEdits ends with a batch of two edits that has just started and ended, and returns the number of entries.
+func (b *batchTest) startConcurrentEdits() (entryCount int) {
+	b.network.frameDelay.Store(int64(time.Microsecond))
+	b.startEdits(1, false)
+	synctest.Wait()
+	b.startEdits(2, false)
+	b.proposals.Wait()
+	b.network.frameDelay.Store(0)
+	return 3
+}
+
+func TestSequentialEditsWaitForNoBatch(t *testing.T) {
+	runBatchTest(t, func(t *testing.T, b *batchTest) {
+		start := time.Now()
+		for range 20 {
+			require.Zero(t, b.proposeEdit(true))
 		}
-		measureProposals(ClassEdit)
-		require.Equal(t, measureProposals(ClassEdit), measureProposals(ClassBatchedEdit))
+		require.Zero(t, time.Since(start))
 	})
 }
 
 func TestEditsBehindAStalledBatchAreAppendedTogetherAtItsDeadline(t *testing.T) {
-	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
-		leader := c.waitForLeader(1)
-		c.appendValues(1, 1, 0)
-		group, _ := c.findReplica(leader, 1)
+	runBatchTest(t, func(t *testing.T, b *batchTest) {
 		var isStalled atomic.Bool
 		isStalled.Store(true)
-		c.network.setFilter(func(link, *pb.RaftMessage) bool { return !isStalled.Load() })
-		var proposals sync.WaitGroup
-		var firstIndex uint64
-		group.update(func() { firstIndex = group.state.LastIndex })
-		countEntriesAfter := func(delay time.Duration, classes ...Class) (count int) {
-			for _, class := range classes {
-				proposals.Go(func() {
-					_, err := group.ProposeUnlessRecovered(t.Context(), encodeValue(c.lastValue.Add(1), 0), class, 0)
-					assert.NoError(t, err)
-				})
-			}
-			time.Sleep(delay)
-			group.update(func() { count = int(group.state.LastIndex - firstIndex) })
-			return count
-		}
-		require.Equal(t, 1, countEntriesAfter(testTickInterval/8, ClassBatchedEdit))
-		require.Equal(t, 1, countEntriesAfter(testTickInterval/8, ClassBatchedEdit, ClassBatchedEdit, ClassBatchedEdit))
-		require.Equal(t, 3, countEntriesAfter(testTickInterval/8, ClassEdit, ClassUrgent))
-		require.Equal(t, 6, countEntriesAfter(testTickInterval/4))
+		b.network.setFilter(func(link, *pb.RaftMessage) bool { return !isStalled.Load() })
+		b.startEdits(1, false)
+		require.Equal(t, 1, b.countEntriesAfter(testTickInterval/8))
+		b.startEdits(3, false)
+		require.Equal(t, 1, b.countEntriesAfter(testTickInterval/8))
+		b.startProposal(ClassEdit)
+		b.startProposal(ClassUrgent)
+		require.Equal(t, 3, b.countEntriesAfter(testTickInterval/8))
+		require.Equal(t, 6, b.countEntriesAfter(testTickInterval/4))
 		isStalled.Store(false)
-		proposals.Wait()
+	})
+}
+
+func TestBatchFillsForATickAndDelaysNoUrgentProposal(t *testing.T) {
+	runBatchTest(t, func(t *testing.T, b *batchTest) {
+		entryCount := b.startConcurrentEdits()
+		var appendCount atomic.Int64
+		b.network.setFilter(func(_ link, message *pb.RaftMessage) bool {
+			if isAppendWithEntries(message) {
+				appendCount.Add(1)
+			}
+			return true
+		})
+		b.proposals.Go(func() { assert.InDelta(t, testTickInterval, b.proposeEdit(true), float64(testTickInterval/8)) })
+		b.startEdits(4, true)
+		require.Equal(t, entryCount, b.countEntriesAfter(testTickInterval/2))
+		start := time.Now()
+		_, err := b.group.Propose(t.Context(), encodeValue(b.lastValue.Add(1), 0), ClassUrgent)
+		require.NoError(t, err)
+		require.Zero(t, time.Since(start))
+		require.Equal(t, entryCount+6, b.countEntriesAfter(testTickInterval/2))
+		require.EqualValues(t, 4, appendCount.Load(), "each follower gets one append for the urgent entry, and one for the batch")
+	})
+}
+
+func TestBatchFillsForNoLongerThanSlowWritesTake(t *testing.T) {
+	runBatchTest(t, func(t *testing.T, b *batchTest) {
+		entryCount := b.startConcurrentEdits()
+		b.group.host.roundTrips.proposalTail.estimate.Store(int64(testTickInterval / 4))
+		b.startEdits(2, true)
+		require.Equal(t, entryCount, b.countEntriesAfter(testTickInterval/8))
+		require.Equal(t, entryCount+2, b.countEntriesAfter(testTickInterval/8))
+	})
+}
+
+func TestFullBatchStartsAtOnce(t *testing.T) {
+	runBatchTest(t, func(t *testing.T, b *batchTest) {
+		entryCount := b.startConcurrentEdits()
+		b.startEdits(fullBatchEditCount-1, true)
+		require.Equal(t, entryCount, b.countEntriesAfter(0))
+		b.startEdits(1, true)
+		require.Equal(t, entryCount+fullBatchEditCount, b.countEntriesAfter(0))
+	})
+}
+
+func TestBatchOmitsEditWhoseCallerHasReturned(t *testing.T) {
+	runBatchTest(t, func(t *testing.T, b *batchTest) {
+		entryCount := b.startConcurrentEdits()
+		b.startEdits(1, true)
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), testTickInterval/4)
+		defer cancel()
+		_, _, err := ProposeEdit(ctx, b.group, encodeValue(b.lastValue.Add(1), 0), 0, true)
+		require.True(t, apierror.HasCode(err, apierror.Unavailable), err)
+		require.Equal(t, entryCount+1, b.countEntriesAfter(2*testTickInterval))
+	})
+}
+
+func TestBatchedEditGetsTheErrorOfASingleProposal(t *testing.T) {
+	runBatchTest(t, func(t *testing.T, b *batchTest) {
+		follower, _ := b.findReplica((b.waitForLeader(1)+1)%3, 1)
+		_, _, err := ProposeEdit(t.Context(), follower, encodeValue(b.lastValue.Add(1), 0), 0, true)
+		require.True(t, apierror.HasCode(err, apierror.NotLeader), err)
+		_, _, err = ProposeEdit(t.Context(), b.group, encodeValue(b.lastValue.Add(1), 0), 7, true)
+		require.True(t, apierror.HasCode(err, apierror.ReplicaNotReady), err)
+		require.Zero(t, b.countEntriesAfter(2*testTickInterval))
+	})
+}
+
+func TestAwaitedMembersLearnOfAConfirmationWithoutAsking(t *testing.T) {
+	runBatchTest(t, func(t *testing.T, b *batchTest) {
+		b.startWitnessedReads(nodeA, nodeB, nodeC)
+		b.proposeEdit(true)
+		synctest.Wait()
+		for nodeIndex := range 3 {
+			group, _ := b.findReplica(nodeIndex, 1)
+			require.Equal(t, b.group.GetStatus().CommitIndex, group.GetConfirmedIndex())
+		}
 	})
 }

@@ -20,6 +20,10 @@ type proposal struct {
 	readRound
 }
 
+func newProposal() *proposal {
+	return &proposal{readRound: readRound{done: make(chan struct{}), includesAwaited: true}}
+}
+
 // proposalQueue admits the proposals of a replica, and holds them until their outcomes are known.
 type proposalQueue struct {
 	group *Group
@@ -35,19 +39,13 @@ type proposalQueue struct {
 // apierror.NotLeader or apierror.Overloaded, data is certainly never applied. After
 // apierror.Unavailable, it may be.
 func (g *Group) Propose(ctx context.Context, data []byte, class Class) (any, error) {
-	return g.proposals.runProposal(ctx, class, g.update, func() (*proposal, error) { return g.proposals.appendProposal(data, class) })
+	return g.proposals.runProposal(ctx, class, func() (*proposal, error) { return g.proposals.appendProposal(data, class) })
 }
 
 // ProposeUnlessRecovered is Propose for data that was checked while GetRecoveryNumber returned recoveryNumber. A later
 // recovery can have made this replica the leader, and the result is then apierror.ReplicaNotReady.
 func (g *Group) ProposeUnlessRecovered(ctx context.Context, data []byte, class Class, recoveryNumber uint64) (any, error) {
-	update := g.update
-	if class == ClassBatchedEdit {
-		edit := &batchedEdit{group: g}
-		defer func() { edit.batch.markEnded() }()
-		update, class = edit.update, ClassEdit
-	}
-	return g.proposals.runProposal(ctx, class, update, func() (*proposal, error) {
+	return g.proposals.runProposal(ctx, class, func() (*proposal, error) {
 		if g.getRecoveryNumber() != recoveryNumber {
 			return nil, g.newNotReadyError("has been recovered during the request")
 		}
@@ -70,16 +68,20 @@ func (g *Group) RunAfterProposals(action func()) {
 	}()
 }
 
-// runProposal calls appendEntry on a leader, through Group.update or its equivalent, and waits for the entry's result.
-func (q *proposalQueue) runProposal(ctx context.Context, class Class, update func(func()) bool, appendEntry func() (*proposal, error)) (any, error) {
-	appended, err := q.admitProposal(ctx, class, update, appendEntry)
+// runProposal calls appendEntry on a leader, and waits for the entry's result.
+func (q *proposalQueue) runProposal(ctx context.Context, class Class, appendEntry func() (*proposal, error)) (any, error) {
+	appended, err := q.admitProposal(ctx, class, appendEntry)
 	if err != nil {
 		return nil, err
 	}
+	return q.waitForResult(ctx, appended)
+}
+
+func (q *proposalQueue) waitForResult(ctx context.Context, appended *proposal) (any, error) {
 	select {
 	case <-appended.done:
 	case <-ctx.Done():
-		return nil, apierror.New(apierror.Unavailable, "entry %d of group %d is not confirmed yet: %v", appended.id.Index, q.group.id, ctx.Err())
+		return nil, apierror.New(apierror.Unavailable, "the entry in group %d is not confirmed yet: %v", q.group.id, ctx.Err())
 	}
 	if appended.err != nil && appended.isApplied {
 		return nil, apierror.New(apierror.Unavailable, "the result of the committed entry %d is unknown: %v", appended.id.Index, appended.err)
@@ -91,7 +93,7 @@ func (q *proposalQueue) runProposal(ctx context.Context, class Class, update fun
 
 // admitProposal waits at most AdmissionTicks for the backlog to leave room for class. Proposals
 // that have to wait are admitted in order: only the holder of the class's lock looks for room.
-func (q *proposalQueue) admitProposal(ctx context.Context, class Class, update func(func()) bool, appendEntry func() (*proposal, error)) (*proposal, error) {
+func (q *proposalQueue) admitProposal(ctx context.Context, class Class, appendEntry func() (*proposal, error)) (*proposal, error) {
 	g := q.group
 	var timeout <-chan time.Time
 	lock, hasLock := q.admissionLocks[class], false
@@ -104,15 +106,8 @@ func (q *proposalQueue) admitProposal(ctx context.Context, class Class, update f
 		var appended *proposal
 		var backlogReduced <-chan struct{}
 		var err error
-		isRunning := update(func() {
-			g.quiescence.wakeAllReplicas()
-			if !g.isLeader() {
-				err = q.newNotLeaderError(g.leader)
-			} else if g.isDiverged() || q.hasOwnRemovalInLog() {
-				err = q.newNotLeaderError(0)
-			} else if err = g.space.checkDiskSpace(class); err != nil {
-				return
-			} else if !hasLock && len(lock) > 0 {
+		isRunning := g.update(func() {
+			if err = q.checkProposal(class); err != nil || !hasLock && len(lock) > 0 {
 				return
 			} else if backlogReduced = q.backlog.CheckCapacity(class); backlogReduced == nil {
 				appended, err = appendEntry()
@@ -143,6 +138,17 @@ func (q *proposalQueue) admitProposal(ctx context.Context, class Class, update f
 	}
 }
 
+// checkProposal wakes the group, and returns the error that no wait for capacity would avoid.
+func (q *proposalQueue) checkProposal(class Class) error {
+	g := q.group
+	if g.quiescence.wakeAllReplicas(); !g.isLeader() {
+		return q.newNotLeaderError(g.leader)
+	} else if g.isDiverged() || q.hasOwnRemovalInLog() {
+		return q.newNotLeaderError(0)
+	}
+	return g.space.checkDiskSpace(class)
+}
+
 // hasOwnRemovalInLog means that the proofs of other voters may already ignore this replica's log. An entry that
 // it committed as the leader could then be lost with one old disk.
 func (q *proposalQueue) hasOwnRemovalInLog() bool {
@@ -151,21 +157,32 @@ func (q *proposalQueue) hasOwnRemovalInLog() bool {
 }
 
 func (q *proposalQueue) appendProposal(data []byte, class Class) (*proposal, error) {
-	g := q.group
-	if err := g.node.Propose(data); err != nil {
-		return nil, q.newNotLeaderError(memberID(g.node.BasicStatus().LeadTransferee))
+	appended := newProposal()
+	if err := q.appendProposals([]*proposal{appended}, [][]byte{data}, class); err != nil {
+		return nil, err
 	}
-	// Every update leaves the log equal to Raft's, so the new entry directly follows it.
-	appended := &proposal{id: entryID{Term: g.state.Term, Index: g.state.LastIndex + 1}, readRound: readRound{done: make(chan struct{}), includesAwaited: true}}
-	if class != ClassBulk {
-		appended.proposalTime = time.Now()
-	}
-	if class == ClassUrgent {
-		appended.urgentBytes = int64(len(data) + entryOverheadBytes)
-		q.urgentBytes += appended.urgentBytes
-	}
-	q.pending = append(q.pending, appended)
 	return appended, nil
+}
+
+// appendProposals appends all records, one for each of proposals, or none. An update may call it once.
+func (q *proposalQueue) appendProposals(proposals []*proposal, records [][]byte, class Class) error {
+	g := q.group
+	if err := g.node.ProposeEntries(records); err != nil {
+		return q.newNotLeaderError(memberID(g.node.BasicStatus().LeadTransferee))
+	}
+	for i, appended := range proposals {
+		// Every update leaves the log equal to Raft's, so the new entries directly follow it.
+		appended.id = entryID{Term: g.state.Term, Index: g.state.LastIndex + 1 + uint64(i)}
+		if class != ClassBulk {
+			appended.proposalTime = time.Now()
+		}
+		if class == ClassUrgent {
+			appended.urgentBytes = int64(len(records[i]) + entryOverheadBytes)
+			q.urgentBytes += appended.urgentBytes
+		}
+	}
+	q.pending = append(q.pending, proposals...)
+	return nil
 }
 
 func (q *proposalQueue) newNotLeaderError(leader memberID) error {

@@ -85,7 +85,7 @@ func (s *splitter) listInitialVoters() []uint64 {
 //
 // Splits and membership changes exclude each other, so the majority that commits the entry consists of initial voters.
 func (g *Group) ProposeSplit(ctx context.Context, data []byte, initial InitialMembers) (any, error) {
-	return g.proposals.runProposal(ctx, ClassUrgent, g.update, func() (*proposal, error) {
+	return g.proposals.runProposal(ctx, ClassUrgent, func() (*proposal, error) {
 		isCurrent := initial.Term == g.state.Term && (len(initial.Voters) == 0 || slices.Equal(initial.Voters, g.splits.listInitialVoters()))
 		if !isCurrent || !g.placement.isMembershipStable() || !initial.IgnoresPlacement && !g.placement.hasSettledVoters() {
 			return nil, g.newNotReadyError("is changing its voters")

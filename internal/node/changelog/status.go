@@ -39,6 +39,13 @@ func (g *Group) GetRecoveryNumber() uint64 {
 	return g.getRecoveryNumber()
 }
 
+// IsLeader returns GroupStatus.IsLeader, at a fraction of the cost of GetStatus.
+func IsLeader(g *Group) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.isLeader()
+}
+
 func (g *Group) isLeader() bool { return g.role == raft.StateLeader }
 
 func (g *Group) isLearner() bool {

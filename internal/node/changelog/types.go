@@ -49,8 +49,6 @@ const (
 	ClassBulk   = backlog.Bulk
 	ClassEdit   = backlog.Edit
 	ClassUrgent = backlog.Urgent
-	// ClassBatchedEdit is ClassEdit for a proposal that may wait for an editBatcher. Only ProposeUnlessRecovered takes it.
-	ClassBatchedEdit = ClassUrgent + 1
 )
 
 // Entry is a committed record. Data is never modified, and is empty for Raft's own entries, which

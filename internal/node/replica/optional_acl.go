@@ -18,7 +18,7 @@ func (s *writeService) findOmittedACLs(ctx context.Context, request *pb.WriteReq
 	if len(request.OptionalIndexes) == 0 {
 		return nil, nil
 	}
-	if group := s.config.GetGroup(changelog.GroupID(request.PartitionId)); group == nil || !group.GetStatus().IsLeader {
+	if group := s.config.GetGroup(changelog.GroupID(request.PartitionId)); group == nil || !changelog.IsLeader(group) {
 		return nil, nil // The proposal fails, and names the leader.
 	}
 	omitted, err := serveRead(ctx, s.host, request.PartitionId, func(_ *replica, current *state) (*[]uint32, error) {

@@ -84,13 +84,13 @@ func (n Node) AppendWithoutLeader(term uint64, last raftgroup.EntryID, entries [
 	n.StepMessage(request)
 }
 
-// ProposeEmptyEntries appends count entries without data to a leader's log, as one proposal.
-func (n Node) ProposeEmptyEntries(count uint64) {
-	entries := make([]*raftpb.Entry, count)
-	for i := range entries {
-		entries[i] = &raftpb.Entry{}
+// ProposeEntries is Propose for one or more records, which share the appends to each follower.
+func (n Node) ProposeEntries(records [][]byte) error {
+	entries := make([]*raftpb.Entry, len(records))
+	for i, record := range records {
+		entries[i] = &raftpb.Entry{Data: record}
 	}
-	n.StepMessage(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(n.id)), Entries: entries})
+	return n.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(n.id)), Entries: entries})
 }
 
 // SwitchMembership changes Raft's configuration from current to next. Unlike the changes that Raft expects, next may be

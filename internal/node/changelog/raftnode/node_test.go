@@ -195,9 +195,9 @@ func TestMarkActivePassesOneQuorumCheckAndCommitsNothing(t *testing.T) {
 	require.Equal(t, raft.StateFollower, n.getState().Role)
 }
 
-func TestProposeEmptyEntriesExtendsTheLog(t *testing.T) {
+func TestProposeEntriesExtendsTheLog(t *testing.T) {
 	n, expected := newLeader(t), leaderState
-	n.ProposeEmptyEntries(7)
+	require.NoError(t, n.ProposeEntries(make([][]byte, 7)))
 	n.processReady()
 	expected.LastIndex += 7
 	require.Equal(t, expected, n.getState())
