@@ -50,6 +50,7 @@ var (
 	waitGauge           = describeMetric("node_log_wait_seconds", "Mean wait of searches, read barriers and small writes in the last 100 ms.")
 	spentCounter        = describeMetric("node_background_spent_bytes_total", "Part of that budget spent since the node started.", "class")
 	auditCounter        = describeMetric("node_audits_total", "Periodic audits of this node's replicas. A failed one has found a difference.", "result")
+	logMessageCounter   = describeMetric("node_log_messages_total", "Messages of the change log that this node has sent.", "kind")
 	windowGauge         = describeMetric("node_write_window_bytes", "Cost of the large records that may be in flight.")
 	workerLimitGauge    = describeMetric("node_worker_limit", "Worker processes that a build may run.")
 	pendingUpgradeGauge = describeMetric("node_upgrade_pending", "1 while this node supports a later cluster version than the cluster has.")
@@ -190,6 +191,11 @@ func (c *stateCollector) collectNode(ctx context.Context, sink metricSink, curre
 	passedCount, failedCount := c.replicas.GetAuditCounts()
 	sink <- prometheus.MustNewConstMetric(auditCounter, prometheus.CounterValue, float64(passedCount), "passed")
 	sink <- prometheus.MustNewConstMetric(auditCounter, prometheus.CounterValue, float64(failedCount), "failed")
+	if host := c.member.host.Load(); host != nil {
+		for kind, count := range host.CountSentMessages() {
+			sink <- prometheus.MustNewConstMetric(logMessageCounter, prometheus.CounterValue, float64(count), kind)
+		}
+	}
 	sink.emitGauge(windowGauge, load.WindowBytes)
 	sink.emitGauge(workerLimitGauge, float64(load.WorkerLimit))
 	var paging float64

@@ -56,7 +56,8 @@ func (m *messageExchange) sendAppend(recipient memberID, message *pb.RaftMessage
 		}
 	case len(body.Entries) == 0 && body.Commit > flow.sentCommitIndex:
 		// The followers that confirm the commit get a request for their digests, and a read learns it from its barrier.
-		isReachable = messenger.deferMessage(recipient.GetNodeID(), message)
+		isRequested := g.witness.isAwaited(recipient) && body.Commit > g.digests.awaitedRequestIndex && body.Commit <= body.Index
+		isReachable = isRequested || messenger.deferMessage(recipient.GetNodeID(), message)
 	default:
 		isReachable = messenger.queueMessage(recipient.GetNodeID(), highPriority, message)
 	}

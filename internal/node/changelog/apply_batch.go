@@ -33,8 +33,15 @@ func (b *applyBatcher) startBatch() {
 	b.appliers = nil
 	b.mutex.Unlock()
 	if len(appliers) > 0 {
-		b.host.startGoroutine(func() { b.runBatch(appliers) })
+		b.startAppliers(appliers...)
 	}
+}
+
+func (b *applyBatcher) startAppliers(appliers ...*applier) {
+	b.host.startGoroutine(func() {
+		b.runBatch(appliers)
+		b.host.commits.updateFile()
+	})
 }
 
 func (b *applyBatcher) runBatch(appliers []*applier) {
@@ -47,7 +54,7 @@ func (b *applyBatcher) runBatch(appliers []*applier) {
 	}
 	if len(appliers) > 1 {
 		defer time.AfterFunc(b.host.timing.HedgeInterval, func() {
-			takeAll(func(a *applier) { b.host.startGoroutine(func() { b.runBatch([]*applier{a}) }) })
+			takeAll(func(a *applier) { b.startAppliers(a) })
 		}).Stop()
 	}
 	takeAll((*applier).runApplyTasks)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/statefile"
 )
@@ -19,11 +18,7 @@ import (
 // The commit file is a copy of the mark's commit slots beside the log. After a reboot, it shows what damage to the end
 // of the log has destroyed, and what an earlier mark knew. It never proves a disk, so it may be outdated or missing.
 
-const (
-	commitFileName = "commits"
-	// maxCommitFileWritesPerTick bounds the cost of the file under load.
-	maxCommitFileWritesPerTick = 10
-)
+const commitFileName = "commits"
 
 // commitTable holds the last entry of each group that this node has seen committed. It is safe for concurrent use.
 type commitTable struct {
@@ -32,8 +27,9 @@ type commitTable struct {
 	// slots is the content of the commit file, and offsets locates each group in it.
 	slots   []byte
 	offsets map[GroupID]int
-	// changed holds a signal while the commit file is outdated.
-	changed chan struct{}
+	// file is nil before startCommitFile, and after closeFile. isWriting gives one goroutine the right to write it.
+	file                  vfs.File
+	isOutdated, isWriting bool
 }
 
 func (t *commitTable) getCommit(groupID GroupID) *pb.RaftCommittedEntry {
@@ -53,17 +49,34 @@ func (t *commitTable) setCommit(groupID GroupID, commit *pb.RaftCommittedEntry) 
 	} else {
 		t.offsets[groupID], t.slots = len(t.slots), append(t.slots, slot...)
 	}
-	select {
-	case t.changed <- struct{}{}:
-	default:
-	}
+	t.isOutdated = true
 	return slot
 }
 
-func (t *commitTable) copySlots() []byte {
+// updateFile follows each apply, on its goroutine, since a short timer would wake a further thread. A periodic call covers a stalled apply.
+// A failed write only leaves the file outdated. The write-ahead log reports a failing disk.
+func (t *commitTable) updateFile() { _ = t.writeFile() }
+
+func (t *commitTable) writeFile() (err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.Clone(t.slots)
+	for t.isOutdated && !t.isWriting && t.file != nil {
+		slots := slices.Clone(t.slots)
+		t.isOutdated, t.isWriting = false, true
+		t.mutex.Unlock()
+		_, err = t.file.WriteAt(slots, 0)
+		t.mutex.Lock()
+		t.isWriting = false
+	}
+	return err
+}
+
+// closeFile must follow the end of all goroutines that call updateFile.
+func (t *commitTable) closeFile() {
+	if t.file != nil {
+		_ = errors.Join(t.writeFile(), t.file.Close())
+		t.file = nil
+	}
 }
 
 // selectLaterCommit accepts nil values.
@@ -91,7 +104,7 @@ func mergeCommitFile(filesystem vfs.FS, directory string, commits map[GroupID]*p
 	return errors.Join(err, file.Close())
 }
 
-// startCommitFile loads the commit file, makes the entries of the mark durable in it, and keeps it current.
+// startCommitFile loads the commit file, and makes the entries of the mark durable in it.
 func (h *Host) startCommitFile() error {
 	filesystem, directory := h.config.FS, h.config.Directory
 	readErr := mergeCommitFile(filesystem, directory, h.commits.byGroup)
@@ -102,21 +115,6 @@ func (h *Host) startCommitFile() error {
 	if err != nil {
 		return err
 	}
-	writeFile := func() error {
-		_, err := file.WriteAt(h.commits.copySlots(), 0)
-		return err
-	}
-	err = errors.Join(readErr, writeFile(), file.Sync(), statefile.SyncDirectory(filesystem, directory))
-	// A failed write only leaves the file outdated. The write-ahead log reports a failing disk.
-	h.goroutines.Go(func() {
-		defer func() { _ = errors.Join(writeFile(), file.Close()) }()
-		for ctxtime.TrySleep(h.context, h.timing.TickInterval/maxCommitFileWritesPerTick) {
-			select {
-			case <-h.commits.changed:
-				_ = writeFile()
-			case <-h.context.Done():
-			}
-		}
-	})
-	return err
+	h.commits.file = file
+	return errors.Join(readErr, h.commits.writeFile(), file.Sync(), statefile.SyncDirectory(filesystem, directory))
 }

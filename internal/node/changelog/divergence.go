@@ -98,16 +98,16 @@ func (d *digestExchange) requestDigests(index uint64, includesAwaited bool) {
 	}
 }
 
-// announceConfirmation tells the awaited members of a rise of confirmedIndex. Their searches would otherwise ask all members for their
-// digests until the next append, and wait a round trip for those.
+// announceConfirmation tells the awaited members of a rise of confirmedIndex, in the next frame to their nodes. Their searches would
+// otherwise have to ask for digests until the group's next append.
 func (d *digestExchange) announceConfirmation(confirmedIndex uint64) {
 	if confirmedIndex <= d.announcedIndex {
 		return
 	}
 	d.announcedIndex = confirmedIndex
 	for _, member := range d.checker.GetAwaitedMembers() {
-		if memberID(member) != d.group.memberID {
-			d.sendDigest(memberID(member), 0)
+		if g, recipient := d.group, memberID(member); recipient != g.memberID && !g.isDetached() {
+			g.host.messenger.deferMessage(recipient.GetNodeID(), g.messages.addressMessage(recipient, &pb.RaftMessage{Digest: d.describeDigest(recipient, 0)}))
 		}
 	}
 }

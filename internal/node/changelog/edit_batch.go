@@ -13,6 +13,10 @@ import (
 // organization's share of the admitted edits.
 const fullBatchEditCount = 16
 
+// fillRatio is the time between batches that are being filled, over the time that one takes. It is relative, so that writers that wait for
+// each reply lose only milliseconds on a fast network.
+const fillRatio = 4
+
 var errEditNotAppended = errors.New("the batch has not appended the edit")
 
 // editBatcher proposes the edits of all groups of a node together, so that they share frames, syncs and rounds of indexing. A batch
@@ -26,12 +30,11 @@ type editBatcher struct {
 
 type editBatch struct {
 	// editBatcher.mutex guards these.
-	edits     []*batchedEdit
-	editCount int
-	startTime time.Time
-	// filled is closed by edit number fullBatchEditCount, and ended by markEnded.
+	edits              []*batchedEdit
+	editCount          int
+	startTime, endTime time.Time
+	// filled is closed by edit number fullBatchEditCount, and ended by the first edit that ends, at endTime.
 	filled, ended chan struct{}
-	markEnded     func()
 }
 
 // batchedEdit is one proposal's part in a batch.
@@ -54,15 +57,24 @@ func ProposeEdit(ctx context.Context, g *Group, data []byte, recoveryNumber uint
 		b.startNextBatch(g.host)
 	}
 	result, err = g.proposals.waitForResult(ctx, &edit.proposal)
-	if batch.markEnded(); errors.Is(err, errEditNotAppended) {
+	if startTime := b.endEdit(batch); fillsBatch {
+		fillDelay = max(startTime.Sub(arrivalTime), 0)
+	}
+	if errors.Is(err, errEditNotAppended) {
 		result, err = g.ProposeUnlessRecovered(ctx, data, ClassEdit, recoveryNumber)
 	}
+	return result, fillDelay, err
+}
+
+// endEdit returns zero if the batch has not started.
+func (b *editBatcher) endEdit(batch *editBatch) (startTime time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if fillsBatch {
-		fillDelay = max(batch.startTime.Sub(arrivalTime), 0)
+	if batch.endTime.IsZero() && !batch.startTime.IsZero() {
+		batch.endTime = time.Now()
+		close(batch.ended)
 	}
-	return result, fillDelay, err
+	return batch.startTime
 }
 
 // addEdit returns the batch of edit. Its first edit must start it.
@@ -70,8 +82,7 @@ func (b *editBatcher) addEdit(edit *batchedEdit) (_ *editBatch, isFirst bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.next == nil {
-		ended := make(chan struct{})
-		b.next = &editBatch{filled: make(chan struct{}), ended: ended, markEnded: sync.OnceFunc(func() { close(ended) })}
+		b.next = &editBatch{filled: make(chan struct{}), ended: make(chan struct{})}
 	}
 	b.next.edits = append(b.next.edits, edit)
 	if b.next.editCount++; b.next.editCount == fullBatchEditCount {
@@ -91,10 +102,10 @@ func (b *editBatcher) waitUntilDue(host *Host, fillsBatch bool) {
 	waitUntilClosed(last.ended, last.startTime.Add(host.timing.TickInterval/2))
 	b.mutex.Lock()
 	hasConcurrentEdits := last.editCount > 1 || next.editCount > 1
+	lastDuration := cmp.Or(last.endTime, time.Now()).Sub(last.startTime)
 	b.mutex.Unlock()
 	if fillsBatch && hasConcurrentEdits {
-		// The interval is relative, so that writers that wait for each reply lose little on a fast network.
-		waitUntilClosed(next.filled, last.startTime.Add(min(host.roundTrips.proposalTail.getEstimate(), host.timing.TickInterval)))
+		waitUntilClosed(next.filled, last.startTime.Add(min(fillRatio*lastDuration, host.timing.TickInterval)))
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// batchTest proposes to the leader of group 1, whose writes have recently been slow.
+// batchTest proposes to the leader of group 1.
 type batchTest struct {
 	*testCluster
 	group      *Group
@@ -30,7 +30,6 @@ func runBatchTest(t *testing.T, test func(*testing.T, *batchTest)) {
 		c.appendValues(1, 1, 0)
 		b.group, b.machine = c.findReplica(c.waitForLeader(1), 1)
 		b.group.update(func() { b.firstIndex = b.group.state.LastIndex })
-		b.group.host.roundTrips.proposalTail.estimate.Store(int64(time.Second))
 		test(t, b)
 		b.proposals.Wait()
 	})
@@ -65,9 +64,10 @@ func (b *batchTest) countEntriesAfter(delay time.Duration) (count int) {
 	return count
 }
 
-// startConcurrentEdits ends with a batch of two edits that has just started and ended, and returns the number of entries.
-func (b *batchTest) startConcurrentEdits() (entryCount int) {
-	b.network.frameDelay.Store(int64(time.Microsecond))
+// runConcurrentEdits ends with a batch of two edits that has taken batchDuration, and returns the number of entries.
+func (b *batchTest) runConcurrentEdits(batchDuration time.Duration) (entryCount int) {
+	const hopCount = 4
+	b.network.frameDelay.Store(int64(batchDuration / hopCount))
 	b.startEdits(1, false)
 	synctest.Wait()
 	b.startEdits(2, false)
@@ -105,7 +105,7 @@ func TestEditsBehindAStalledBatchAreAppendedTogetherAtItsDeadline(t *testing.T) 
 
 func TestBatchFillsForATickAndDelaysNoUrgentProposal(t *testing.T) {
 	runBatchTest(t, func(t *testing.T, b *batchTest) {
-		entryCount := b.startConcurrentEdits()
+		entryCount := b.runConcurrentEdits(testTickInterval / 3)
 		var appendCount atomic.Int64
 		b.network.setFilter(func(_ link, message *pb.RaftMessage) bool {
 			if isAppendWithEntries(message) {
@@ -113,7 +113,7 @@ func TestBatchFillsForATickAndDelaysNoUrgentProposal(t *testing.T) {
 			}
 			return true
 		})
-		b.proposals.Go(func() { assert.InDelta(t, testTickInterval, b.proposeEdit(true), float64(testTickInterval/8)) })
+		b.proposals.Go(func() { assert.InDelta(t, 2*testTickInterval/3, b.proposeEdit(true), float64(time.Microsecond)) })
 		b.startEdits(4, true)
 		require.Equal(t, entryCount, b.countEntriesAfter(testTickInterval/2))
 		start := time.Now()
@@ -125,19 +125,19 @@ func TestBatchFillsForATickAndDelaysNoUrgentProposal(t *testing.T) {
 	})
 }
 
-func TestBatchFillsForNoLongerThanSlowWritesTake(t *testing.T) {
+func TestBatchFillsBrieflyOnAFastNetwork(t *testing.T) {
 	runBatchTest(t, func(t *testing.T, b *batchTest) {
-		entryCount := b.startConcurrentEdits()
-		b.group.host.roundTrips.proposalTail.estimate.Store(int64(testTickInterval / 4))
+		const batchDuration = 100 * time.Microsecond
+		entryCount := b.runConcurrentEdits(batchDuration)
 		b.startEdits(2, true)
-		require.Equal(t, entryCount, b.countEntriesAfter(testTickInterval/8))
-		require.Equal(t, entryCount+2, b.countEntriesAfter(testTickInterval/8))
+		require.Equal(t, entryCount, b.countEntriesAfter((fillRatio-2)*batchDuration))
+		require.Equal(t, entryCount+2, b.countEntriesAfter(batchDuration))
 	})
 }
 
 func TestFullBatchStartsAtOnce(t *testing.T) {
 	runBatchTest(t, func(t *testing.T, b *batchTest) {
-		entryCount := b.startConcurrentEdits()
+		entryCount := b.runConcurrentEdits(testTickInterval / 3)
 		b.startEdits(fullBatchEditCount-1, true)
 		require.Equal(t, entryCount, b.countEntriesAfter(0))
 		b.startEdits(1, true)
@@ -147,7 +147,7 @@ func TestFullBatchStartsAtOnce(t *testing.T) {
 
 func TestBatchOmitsEditWhoseCallerHasReturned(t *testing.T) {
 	runBatchTest(t, func(t *testing.T, b *batchTest) {
-		entryCount := b.startConcurrentEdits()
+		entryCount := b.runConcurrentEdits(testTickInterval / 3)
 		b.startEdits(1, true)
 		synctest.Wait()
 		ctx, cancel := context.WithTimeout(t.Context(), testTickInterval/4)
@@ -173,7 +173,14 @@ func TestAwaitedMembersLearnOfAConfirmationWithoutAsking(t *testing.T) {
 	runBatchTest(t, func(t *testing.T, b *batchTest) {
 		b.startWitnessedReads(nodeA, nodeB, nodeC)
 		b.proposeEdit(true)
+		var requestCount atomic.Int64
+		b.network.setFilter(func(_ link, message *pb.RaftMessage) bool {
+			requestCount.Add(int64(message.Digest.GetRequestedIndex()))
+			return message.Body == nil
+		})
+		b.group.host.messenger.flushDeferredMessages()
 		synctest.Wait()
+		require.Zero(t, requestCount.Load())
 		for nodeIndex := range 3 {
 			group, _ := b.findReplica(nodeIndex, 1)
 			require.Equal(t, b.group.GetStatus().CommitIndex, group.GetConfirmedIndex())
