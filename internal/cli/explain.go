@@ -69,7 +69,7 @@ func formatExplanation(e *client.Explanation) table {
 	if e.Stale {
 		rows = append(rows, []string{"The statistics may lack recent writes."})
 	}
-	chunkHeading := fmt.Sprintf("Chunk %d of %d, bytes %d to %d", min(e.ChunkIndex+1, e.ChunkCount), e.ChunkCount, e.ChunkStart, e.ChunkEnd)
+	chunkHeading := fmt.Sprintf("Chunk %d of %d, bytes %d to %d", min(e.ChunkIndex+1, e.ChunkCount), e.ChunkCount, e.ChunkStart, e.ChunkEnd) + formatSectionSuffix(e.ChunkSection)
 	return slices.Concat(rows, formatField(fmt.Sprintf("Title, boost %g", e.Title.Boost), e.Title), formatField(chunkHeading, e.Chunk), fieldRows)
 }
 

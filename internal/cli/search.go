@@ -151,12 +151,20 @@ func newSimilarCommand() *cobra.Command {
 	})
 }
 
+// formatSectionSuffix follows a byte range. It is empty for the body.
+func formatSectionSuffix(name string) string {
+	if name == "" {
+		return ""
+	}
+	return " of section " + escapeText(name)
+}
+
 // formatPassages prints each passage on one line.
 func formatPassages(response *client.SearchResponse) (rows table) {
 	for _, hit := range response.Hits {
 		for _, passage := range hit.Passages {
 			text := escapeText(strings.Join(strings.Fields(passage.Text), " "))
-			rows = append(rows, []string{escapeText(hit.ID), fmt.Sprintf("%d-%d", passage.Start, passage.End), fmt.Sprintf("%.4f", passage.Score), text})
+			rows = append(rows, []string{escapeText(hit.ID), fmt.Sprintf("%d-%d", passage.Start, passage.End) + formatSectionSuffix(passage.Section), fmt.Sprintf("%.4f", passage.Score), text})
 		}
 	}
 	if len(rows) == 0 {

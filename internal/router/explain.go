@@ -56,6 +56,12 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 	}
 	text := segment.Document{ID: x.id, Title: []byte(getValue(put.Title)), Body: []byte(getValue(put.Body)), ContentType: put.ContentType}
 	textBytes := int64(len(text.Title) + len(text.Body))
+	if text.Sections, err = put.Sections.GetTexts(); err != nil {
+		return response{}, err
+	}
+	for _, section := range text.Sections {
+		textBytes += int64(len(section.Text))
+	}
 	if err := x.ticket.ReserveBytes(indexExpansion*textBytes + min(sectionExpansion*textBytes, maxSectionBytes)); err != nil {
 		return response{}, err
 	}
@@ -91,6 +97,7 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 		Matches: explanation.Matches, Score: explanation.Score, Factor: explanation.Factor, MatchesID: explanation.MatchesID,
 		Title: formatFieldExplanation(explanation.Title), Chunk: formatFieldExplanation(explanation.Chunk),
 		ChunkIndex: explanation.ChunkIndex, ChunkCount: explanation.ChunkCount,
-		ChunkStart: int(explanation.ChunkStart), ChunkEnd: int(explanation.ChunkEnd), Fields: formatFieldMatches(explanation.Fields),
+		ChunkStart: int(explanation.ChunkStart), ChunkEnd: int(explanation.ChunkEnd), ChunkSection: explanation.ChunkSection,
+		Fields: formatFieldMatches(explanation.Fields),
 	}}, nil
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A document's query has this much of its title, and of its body's text.
+	// A document's query has this much of its title, and of the text of its body and its readable sections.
 	similarTitleBytes, similarBodyBytes = 256, 1024
 )
 
@@ -26,6 +26,16 @@ type similarRequestJSON struct {
 
 func truncateText(text string, maxBytes int) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxBytes)], "")
+}
+
+// extractTextPrefix returns up to similarBodyBytes of the visible text of source.
+func extractTextPrefix(source []byte, contentType document.ContentType) []byte {
+	if contentType != document.PlainText {
+		var visible analysis.VisibleText
+		visible.ExtractPrefix(source, contentType, -1, similarBodyBytes)
+		source = visible.Text
+	}
+	return source[:min(len(source), similarBodyBytes)]
 }
 
 // handleSimilar searches for the start of a document that the user may read, and omits that document from the hits.
@@ -49,11 +59,13 @@ func handleSimilar(s *server, ctx context.Context, x *exchange) (response, error
 	if err := cmp.Or(x.authorizeAttributes(query), err); err != nil {
 		return response{}, err
 	}
-	text := []byte(getValue(put.Body))
-	if put.ContentType != document.PlainText {
-		var visible analysis.VisibleText
-		visible.ExtractPrefix(text, put.ContentType, -1, similarBodyBytes)
-		text = visible.Text
+	sections, err := put.Sections.GetTexts()
+	if err != nil {
+		return response{}, err
+	}
+	text := extractTextPrefix([]byte(getValue(put.Body)), put.ContentType)
+	for _, section := range sections {
+		text = slices.Concat(text, []byte("\n"), extractTextPrefix(section.Text, put.ContentType))
 	}
 	query.Query = truncateText(string(getValue(put.Title)), similarTitleBytes) + "\n" + truncateText(string(text), similarBodyBytes)
 	limit := int(query.Limit)

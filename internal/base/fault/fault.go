@@ -50,6 +50,13 @@ const (
 	ReturnUnreadableSections Bug = "return-unreadable-sections"
 )
 
+// Defects that the end-to-end tests of searches in sections must detect.
+const (
+	MatchUnreadableSections Bug = "match-unreadable-sections"
+	ShowUnreadablePassages  Bug = "show-unreadable-passages"
+	IgnoreSectionWrites     Bug = "ignore-section-writes"
+)
+
 // StallSplits ends every split before the map has it, as the death of the controller would.
 const StallSplits Bug = "stall-splits"
 

@@ -25,7 +25,7 @@ func listRoundNames(response *client.SearchResponse) (names []string) {
 var homeFirstRounds, guessedRounds = []string{api.RoundHome, api.RoundScore}, []string{api.RoundSearch}
 
 // unguessedPadding makes a query too long for a router to parse, and so to guess.
-var unguessedPadding = strings.Repeat(" ", 1<<10)
+var unguessedPadding = strings.Repeat(" ", 4<<10)
 
 // waitForRounds returns once router answers request in the expected rounds.
 func (o *organization) waitForRounds(router *client.Client, request client.SearchRequest, expected []string) (response *client.SearchResponse) {

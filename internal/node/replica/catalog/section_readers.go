@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 )
 
@@ -71,7 +72,7 @@ func (m *Matcher) isSectionReader() bool {
 // GetSectionTimestamp returns a position after which no write has changed the sections that the subject may read. A search is not
 // proposed the documents that such a write has kept off its page.
 func (m *Matcher) GetSectionTimestamp() keyspace.Timestamp {
-	if m.isSectionReader() {
+	if m.isSectionReader() && !fault.IsInjected(fault.IgnoreSectionWrites) {
 		return m.view.sectionReaders.revision
 	}
 	return m.view.sectionReaders.floor

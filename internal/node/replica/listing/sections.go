@@ -6,6 +6,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
@@ -20,7 +21,8 @@ func SetSections(lookup *search.Lookup, documents *catalog.View, matcher *catalo
 }
 
 func setSectionReader(lookup *search.Lookup, documents *catalog.View, getReadable func(search.Ordinal) document.SectionSet) {
-	lookup.SetSections(search.Sections{GetReadable: getReadable, MayBePartial: bits.OnesCount32(uint32(documents.PresentSections)) > 1})
+	mayBePartial := bits.OnesCount32(uint32(documents.PresentSections)) > 1 && !fault.IsInjected(fault.MatchUnreadableSections)
+	lookup.SetSections(search.Sections{GetReadable: getReadable, MayBePartial: mayBePartial})
 }
 
 // newSectionReader returns search.Sections.GetReadable. That reads the whole column once single documents have cost as much, as they do for a total.

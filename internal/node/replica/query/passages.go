@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/highlight"
 	"github.com/genswitch/genswitch/internal/engine/search"
@@ -26,7 +27,7 @@ func listReadableParts(encoded, compressedBody []byte, reference *pb.TextReferen
 	}
 	sections, err := document.ListSections(encoded)
 	for index, section := range sections {
-		if readable.Contains(index) {
+		if readable.Contains(index) || fault.IsInjected(fault.ShowUnreadablePassages) {
 			parts = append(parts, textPart{uint32(index + 1), section.Name, section.Frames})
 		}
 	}

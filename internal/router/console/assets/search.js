@@ -9,9 +9,9 @@ import {clearFieldErrors, readJsonObject, readText, rejectNamedField} from "./fi
 /**
  * @typedef {{org: string, user: string, query: string, syntax?: string, operator?: string, typos?: string, passages?: number,
  *   filter?: object, min_matching_words?: number} & import("./facets.js").ListOptions} Query
- * @typedef {{text: string, start: number, end: number, score: number}} Passage
+ * @typedef {{section?: string, text: string, start: number, end: number, score: number}} Passage
  * @typedef {{id: string, version: unknown, score: number, title: string, snippet: string, highlights: [number, number][], passages?: Passage[],
- *   attributes?: Record<string, unknown>}} Hit
+ *   snippet_section?: string, attributes?: Record<string, unknown>}} Hit
  * @typedef {{generation: string, stale: boolean, corrected_query?: string, total: number, total_is_estimate?: boolean, total_is_lower_bound?: boolean,
  *   hits: Hit[]} & import("./facets.js").Counts} Answer
  * @typedef {{term: string, tf: number, df: number, idf: number, score: number}} TermScore
@@ -166,7 +166,7 @@ function createHitList(query, answer, otherAnswer) {
     const title = createElement("strong", {title: hit.id}, `${rank + 1}. `, createElement("bdi", {}, hit.title || hit.id));
     return createElement("div", {className: "hit"},
       createElement("div", {className: "heading"}, title, describeOtherRank(hit, rank, query.group_by, otherAnswer), score, similar),
-      createSnippet(hit), ...(hit.passages ?? []).map(createPassage), explanation, similarHits);
+      hit.snippet_section ? createNote(`In section ${hit.snippet_section}`) : "", createSnippet(hit), ...(hit.passages ?? []).map(createPassage), explanation, similarHits);
   }));
 }
 
@@ -184,11 +184,19 @@ function createToggle(text, title, output, action) {
 }
 
 /**
+ * @param {string | undefined} name It is undefined for the body.
+ * @returns {string}
+ */
+function formatSectionSuffix(name) {
+  return name ? ` of section ${name}` : "";
+}
+
+/**
  * @param {Passage} passage
  * @returns {HTMLElement}
  */
-function createPassage({text, start, end, score}) {
-  return createElement("div", {className: "passage"}, createNote(`Bytes ${start} to ${end} · ${score.toFixed(3)}`), createElement("p", {dir: "auto"}, text));
+function createPassage({section, text, start, end, score}) {
+  return createElement("div", {className: "passage"}, createNote(`Bytes ${start} to ${end}${formatSectionSuffix(section)} · ${score.toFixed(3)}`), createElement("p", {dir: "auto"}, text));
 }
 
 /**
@@ -269,7 +277,7 @@ async function explainHit({org, user, query, syntax, operator, typos}, generatio
     `${cause} changed since the search. This explains the current score, ${explanation.score.toFixed(3)}.`);
   return [notice, createTable(["Term", "Field", "Tokens", "tf", "df", "idf", "Score"], [
     ...listRows(`title × ${explanation.title.boost}`, explanation.title),
-    ...listRows(`chunk ${explanation.chunk_index + 1} of ${explanation.chunk_count}`, explanation.chunk),
+    ...listRows(`chunk ${explanation.chunk_index + 1} of ${explanation.chunk_count}${explanation.chunk_section ? `, in section ${explanation.chunk_section}` : ""}`, explanation.chunk),
     ...(explanation.fields ?? []).map((/** @type {{field: string, terms: string[], boost: number, score: number}} */ {field, terms, boost, score}) =>
       [createWrappingText(terms.join(" ")), createWrappingText(`${field} × ${boost}`), "–", "–", "–", "–", score.toFixed(3)]),
   ]), explanation.factor < 1 ? createNote(`The scorer's boosts multiply the sum by ${explanation.factor.toFixed(3)}.`) : "",
