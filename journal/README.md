@@ -235,6 +235,7 @@ are those of the commit and machine that an entry describes.
 | [Witnesses at full size](full-size-witnesses.md) | Which share of the load holds through a job on 100 machines, and at which rate? |
 | [Divided generators](divided-generators.md) | How do several machines send one organization's requests without a weaker check? |
 | [Stalls of virtual machines](virtual-machine-stalls.md) | Why do the test machines lose cores, and which threads wait longest? |
+| [Causes of slow round trips](round-trip-causes.md) | Which part of a build slows the network, and does a setting help? |
 | [A quarter of the size](quarter-size-runs.md) | What limits 24 machines at the full load, and how do they take faults? |
 | [Hot nodes on one machine](hot-profile.md) | Which setting reproduces them? |
 | [Slow machines on one machine](uneven-profile.md) | How are slow machines reproduced cheaply, and what do they break? |

@@ -1,7 +1,8 @@
-"""On an idle cluster, a ticket with 8 MB of short identifiers must be searchable within 5 s of its acknowledgment, under the preset `technical`.
+"""On a cluster whose three nodes share one core, a ticket with 8 MB of short identifiers must be searchable within 5 s of its acknowledgment, under the preset `technical`.
 
 The time depends on the speed of a core. With --control, the ticket has 80 KB.
 """
+import os
 import random
 import time
 
@@ -12,6 +13,7 @@ TEXT_BYTES = 8_000_000
 
 
 def run_scenario(is_control: bool) -> tuple[object, object]:
+    os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
     generator = random.Random(1)
     parts = ["".join(generator.choice("abcdefghijklmnopqrstuvwxyz") + generator.choice("0123456789") for _ in range(2))
              for _ in range(TEXT_BYTES // (500 if is_control else 5))]
