@@ -26,25 +26,31 @@ END || CASE
     ) THEN NULL
     WHEN key[1] = 'member' THEN '{"op": "add_member"}'
     ELSE coalesce((
-        SELECT jsonb_build_object(
+        SELECT jsonb_strip_nulls(jsonb_build_object(
             'op', 'put',
             'title', left(subject, 1000),
-            'body', left(string_agg(left(body, 1000000), E'\n\n' ORDER BY thread.id), 1000000),
+            'body', public_text,
+            'sections', CASE WHEN private_text IS NOT NULL THEN jsonb_build_object('notes', private_text) END,
             'attributes', jsonb_build_object('ticket', tickets.id, 'status', status),
             'acl', jsonb_build_object(
                 'version', coalesce(version, 1),
                 'exact_text', true,
-                'allow', array_remove(ARRAY['group:' || team, CASE WHEN key[1] = 'ticket' THEN 'user:' || requester END], NULL)))
+                'allow', ARRAY['group:' || team, 'user:' || requester],
+                'sections', CASE WHEN private_text IS NOT NULL THEN jsonb_build_object('notes', jsonb_build_object('allow', ARRAY['group:' || team])) END)))
         FROM (
-            SELECT id, body, sum(octet_length(body)) OVER (ORDER BY id) - octet_length(body) AS byte_offset FROM comments
-            WHERE (comments.org, ticket_id, is_private) = (tickets.org, tickets.id, key[1] = 'notes')
-        ) AS thread
-        -- A character has at most 4 bytes, so later comments would be cut anyway.
-        WHERE byte_offset < 4 * 1000000
-        HAVING tickets.id IS NOT NULL AND (key[1] = 'ticket' OR count(*) > 0)
+            SELECT left(string_agg(left(body, 1000000), E'\n\n' ORDER BY thread.id) FILTER (WHERE NOT is_private), 1000000) AS public_text,
+                left(string_agg(left(body, 1000000), E'\n\n' ORDER BY thread.id) FILTER (WHERE is_private), 1000000) AS private_text
+            FROM (
+                SELECT id, body, is_private, sum(octet_length(body)) OVER (PARTITION BY is_private ORDER BY id) - octet_length(body) AS byte_offset FROM comments
+                WHERE (comments.org, ticket_id) = (tickets.org, tickets.id)
+            ) AS thread
+            -- A character has at most 4 bytes, so later comments would be cut anyway.
+            WHERE byte_offset < 4 * 1000000
+        ) AS texts
+        WHERE tickets.id IS NOT NULL
     ), '{"op": "delete"}')
 END
 FROM search_outbox AS entry
 LEFT JOIN search_versions USING (key)
-LEFT JOIN tickets ON (tickets.org, tickets.id) = (key[2], CASE WHEN key[1] <> 'member' THEN key[3]::bigint END)
+LEFT JOIN tickets ON (tickets.org, tickets.id) = (key[2], CASE WHEN key[1] = 'ticket' THEN key[3]::bigint END)
 WHERE entry.id = $1;

@@ -166,13 +166,11 @@ func (f *fixture) listExpectedDocuments() map[string]*client.Document {
 		}
 	}
 	for _, row := range queryRows[ticket](f, "SELECT id::text, subject, status, requester, team FROM tickets WHERE org = 'acme'") {
-		buildDocument := func(bodies []string, allow ...string) *client.Document {
-			return &client.Document{Title: row.Subject, Body: strings.Join(bodies, "\n\n"),
-				Attributes: client.Attributes{"status": row.Status, "ticket": row.ID}, ACL: &client.ACL{Allow: allow}}
-		}
-		documents["ticket-"+row.ID] = buildDocument(public[row.ID], "group:"+row.Team, "user:"+row.Requester)
-		if private[row.ID] != nil {
-			documents["notes-"+row.ID] = buildDocument(private[row.ID], "group:"+row.Team)
+		document := &client.Document{Title: row.Subject, Body: strings.Join(public[row.ID], "\n\n"),
+			Attributes: client.Attributes{"status": row.Status, "ticket": row.ID}, ACL: &client.ACL{Allow: []string{"group:" + row.Team, "user:" + row.Requester}}}
+		if documents["ticket-"+row.ID] = document; private[row.ID] != nil {
+			document.Sections = map[string]string{"notes": strings.Join(private[row.ID], "\n\n")}
+			document.ACL.Sections = map[string]client.SectionACL{"notes": {Allow: []string{"group:" + row.Team}}}
 		}
 	}
 	return documents
@@ -184,7 +182,7 @@ func (f *fixture) requireNoDifference(users ...string) {
 	f.drainOutbox()
 	documents := f.listExpectedDocuments()
 	formatDocument := func(d *client.Document) string {
-		return fmt.Sprintf("%q %q %v %q", d.Title, d.Body, d.Attributes, d.ACL.Allow)
+		return fmt.Sprintf("%q %q %q %v %q %q", d.Title, d.Body, d.Sections, d.Attributes, d.ACL.Allow, d.ACL.Sections)
 	}
 	for id, expected := range documents {
 		actual, err := f.search.GetDocument(f.Context(), "acme", id)

@@ -1,5 +1,14 @@
 -- Records what has changed, in the transaction that changes it. A key is
--- {ticket, ORG, ID}, {notes, ORG, ID} or {member, ORG, TEAM, AGENT}.
+-- {ticket, ORG, ID} or {member, ORG, TEAM, AGENT}.
+
+-- An earlier outbox has a document for the private comments of each ticket, which these triggers would never revoke.
+DO $$
+BEGIN
+    IF (SELECT prosrc LIKE '%''notes''%' FROM pg_proc WHERE oid = to_regprocedure('list_keys(comments)')) THEN
+        RAISE 'the outbox has keys of the kind notes, expected only ticket and member: run upgrade.sql';
+    END IF;
+END
+$$;
 
 -- Rows are never deleted, so a ticket that is created again continues above its tombstone.
 -- A key without a row has not changed since the triggers were installed, and has version 1.
@@ -42,11 +51,11 @@ CREATE OR REPLACE FUNCTION enqueue_key(changed_key text[]) RETURNS void LANGUAGE
 $$;
 
 CREATE OR REPLACE FUNCTION list_keys(changed tickets) RETURNS SETOF text[] LANGUAGE sql AS $$
-    VALUES (ARRAY['ticket', changed.org, changed.id::text]), (ARRAY['notes', changed.org, changed.id::text]);
+    SELECT ARRAY['ticket', changed.org, changed.id::text];
 $$;
 
 CREATE OR REPLACE FUNCTION list_keys(changed comments) RETURNS SETOF text[] LANGUAGE sql AS $$
-    SELECT ARRAY[CASE WHEN changed.is_private THEN 'notes' ELSE 'ticket' END, changed.org, changed.ticket_id::text];
+    SELECT ARRAY['ticket', changed.org, changed.ticket_id::text];
 $$;
 
 CREATE OR REPLACE FUNCTION list_keys(changed team_members) RETURNS SETOF text[] LANGUAGE sql AS $$

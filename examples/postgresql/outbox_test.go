@@ -167,7 +167,7 @@ func TestInvalidKeyLeavesTheOutboxWithItsRow(t *testing.T) {
 	f.executeSQL(`INSERT INTO team_members VALUES ('acme', 'support', ''), ('acme', 'support', E'\x98');
 		INSERT INTO tickets VALUES ('', 1, 'ticket', 'open', 'ann', 'support'), (E'\x98', 1, 'ticket', 'open', 'ann', 'support')`)
 	defer f.runFeeders(f.search)()
-	f.waitUntilSent("key[1] = 'notes'")
+	f.waitUntilSent("attempt_count < 2")
 	require.Equal(t, 4, f.countEntries("true"))
 	f.executeSQL("DELETE FROM team_members; DELETE FROM tickets")
 	f.waitUntilSent("true")

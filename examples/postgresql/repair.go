@@ -15,13 +15,13 @@ func listRegisters(key []string) ([]client.Register, error) {
 	switch {
 	case len(key) == 4 && key[0] == "member":
 		return []client.Register{{Kind: client.RegisterMembership, Group: key[2], Principal: "user:" + key[3]}}, nil
-	case len(key) == 3 && (key[0] == "ticket" || key[0] == "notes"):
+	case len(key) == 3 && key[0] == "ticket":
 		if number, err := strconv.ParseInt(key[2], 10, 64); err == nil && fmt.Sprint(number) == key[2] {
 			id := key[0] + "-" + key[2]
 			return []client.Register{{Kind: client.RegisterACL, ID: id}, {Kind: client.RegisterContent, ID: id}}, nil
 		}
 	}
-	return nil, fmt.Errorf("the key is %q, expected ticket ORG NUMBER, notes ORG NUMBER or member ORG TEAM AGENT", key)
+	return nil, fmt.Errorf("the key is %q, expected ticket ORG NUMBER or member ORG TEAM AGENT", key)
 }
 
 // repairKey gives each stuck register of key the database's value. It reads that value after the repairs have begun:
@@ -85,7 +85,7 @@ func completeRepair(ctx context.Context, search *client.Client, state *client.Re
 		// A deleted document gets an empty ACL.
 		_, err = search.CompleteRepair(ctx, state.RepairToken, client.Operation{
 			Op: client.OpSetACL, Org: current.Org, ID: current.ID, Version: current.Version,
-			Allow: current.ACL.Allow, AwaitedVersion: current.Version, ExactText: true,
+			Allow: current.ACL.Allow, Sections: client.OperationSections{ACLs: current.ACL.Sections}, AwaitedVersion: current.Version, ExactText: true,
 		})
 	} else {
 		_, err = search.CompleteRepairWithLine(ctx, current.Org, state.RepairToken, current.line)

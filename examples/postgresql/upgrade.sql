@@ -12,6 +12,9 @@ ALTER TABLE search_outbox
 ALTER TABLE search_versions DROP IF EXISTS is_text_stuck;
 DROP FUNCTION IF EXISTS hide_stuck_document, show_repaired_document;
 DROP INDEX IF EXISTS search_outbox_is_backfill_id_idx, search_outbox_queues;
+-- Private comments were a second document, with the key {notes, ORG, ID}. changes.sql deletes the document of such a key.
+INSERT INTO search_outbox (key) SELECT DISTINCT key FROM comments, list_keys(comments) AS key WHERE key[1] = 'notes';
+DROP FUNCTION list_keys(comments);
 \ir outbox.sql
 \ir backfill.sql
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"net/http"
+	"os"
 	"os/exec"
 	"testing"
 
@@ -69,6 +70,31 @@ func TestUpgradeSendsPendingRevocationsFirst(t *testing.T) {
 	require.False(t, f.canRead("ann") || f.canRead("eve"))
 	f.executeSQL("UPDATE search_outbox SET due_time = now()")
 	f.requireNoDifference("ann", "bob", "dan", "eve")
+}
+
+func TestUpgradeMovesPrivateCommentsIntoTheirTicket(t *testing.T) {
+	f := startFixture(t)
+	f.executeSQL(`INSERT INTO tickets VALUES ('acme', 1, 'ticket', 'open', 'ann', 'support'); INSERT INTO team_members VALUES ('acme', 'support', 'bob');
+		INSERT INTO comments (org, ticket_id, body, is_private) VALUES ('acme', 1, 'printer', false), ('acme', 1, 'refund', true)`)
+	f.executeFile(previousOutboxPath)
+	_, err := f.search.WriteBulkLines(t.Context(), []byte(
+		`{"op":"put","org":"acme","id":"ticket-1","version":1,"title":"ticket","body":"printer","acl":{"version":1,"allow":["group:support","user:ann"]}}
+		{"op":"put","org":"acme","id":"notes-1","version":1,"title":"ticket","body":"refund","acl":{"version":1,"allow":["group:support"]}}`))
+	require.NoError(t, err)
+	script, err := os.ReadFile("outbox.sql")
+	require.NoError(t, err)
+	_, err = f.database.Exec(t.Context(), string(script))
+	require.ErrorContains(t, err, "run upgrade.sql")
+
+	f.runUpgrade()
+	f.requireNoDifference("ann", "bob")
+	_, err = f.search.GetDocument(t.Context(), "acme", "notes-1")
+	require.True(t, client.HasCode(err, client.CodeNotFound), err)
+	for user, expected := range map[string]string{"ann": "", "bob": "refund"} {
+		document, err := f.search.GetDocumentAsUser(t.Context(), "acme", "ticket-1", user)
+		require.NoError(t, err)
+		require.Equal(t, expected, document.Sections["notes"])
+	}
 }
 
 func TestUpgradeKeepsPrivilegesAndCanBeRepeated(t *testing.T) {
