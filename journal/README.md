@@ -96,6 +96,7 @@ are those of the commit and machine that an entry describes.
 | [Two rounds](two-rounds.md) | How few rounds can a split organization's search take? |
 | [Statistics table](statistics-table.md) | Where do a large organization's statistics come from? |
 | [Fields and sections](overlays.md) | How does a search match text that only some requests may see? |
+| [Storage of sections](section-storage.md) | How are sections stored, and how do their permissions follow the rules of an ACL? |
 | [Noise in scores](score-noise.md) | How do scores hide a document that the user cannot read? |
 | [One round](one-round.md) | Can a split organization's search take one round? |
 | [Witnesses](witnesses.md) | Can a search do without its read barrier? |
