@@ -38,7 +38,8 @@ The machine was too busy for times: those of one binary varied by a factor of tw
 | The store's part of an edit (`BenchmarkApplyEdit`) | 16 allocations, 1,962 bytes, 13 µs | 16 allocations, 2,025 bytes |
 | The router's part of a put of 7 KB (`BenchmarkBulkLine`) | 31 allocations, 63 to 87 µs | 31 allocations, 55 to 106 µs |
 
-The 0.25 µs are under 0.5% of those three parts of a put, but over a tenth of the catalog's own, which a start repeats for each document. They come from parsing the lists once more in each of four helpers, and one pass would remove them.
+The 0.25 µs are under 0.5% of those three parts of a put, but over a tenth of the catalog's own, which a start repeats for each document. They come from parsing the lists once more in several helpers.
+The searches' set of section readers then raised the 900 instructions to about 1,190, and two early returns lowered them to about 780.
 
 ## Cost with sections
 

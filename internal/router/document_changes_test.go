@@ -51,6 +51,9 @@ func TestDocumentReadEndsUnderConstantChanges(t *testing.T) {
 // Between all calls, the ACL is rewritten, and the user briefly loses one group and gains another. The third read fails.
 func TestDocumentReadIgnoresChangesThatCannotAlterAccess(t *testing.T) {
 	const constant, lost, gained = "group:constant", "group:lost", "group:gained"
+	addSection := func(allow string, deny ...string) *pb.ACL {
+		return &pb.ACL{Allow: []string{constant}, Sections: []*pb.SectionACL{{Allow: []string{allow}, Deny: deny}}}
+	}
 	for acl, expectedStatus := range map[*pb.ACL]int{
 		{Allow: []string{constant, lost}}:                   http.StatusOK,
 		{Allow: []string{"group:other"}}:                    http.StatusNotFound,
@@ -59,6 +62,13 @@ func TestDocumentReadIgnoresChangesThatCannotAlterAccess(t *testing.T) {
 		{Allow: []string{gained}}:                           http.StatusTooManyRequests,
 		{Allow: []string{constant}, Deny: []string{gained}}: http.StatusTooManyRequests,
 		{Allow: []string{constant}, Deny: []string{lost}}:   http.StatusTooManyRequests,
+		addSection(constant):                                http.StatusOK,
+		addSection("group:other"):                           http.StatusOK,
+		addSection(gained, constant):                        http.StatusOK,
+		addSection(lost):                                    http.StatusTooManyRequests,
+		addSection(gained):                                  http.StatusTooManyRequests,
+		addSection(constant, gained):                        http.StatusTooManyRequests,
+		addSection(constant, lost):                          http.StatusTooManyRequests,
 	} {
 		f := startFixture(t, &fakeNode{
 			onResolveUser: func(request *pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {

@@ -2,14 +2,12 @@ package router
 
 import (
 	"fmt"
-	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
-	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/identifier"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -112,35 +110,5 @@ func TestSectionsNeedClusterVersion3(t *testing.T) {
 	for target, body := range requests {
 		_, text := f.sendRequest(target, strings.NewReader(body))
 		require.Contains(t, text, `"result":"applied"`, target)
-	}
-}
-
-// The document stays readable while the user briefly loses one group and gains another. The third read fails.
-func TestDocumentReadRepeatsIfAccessToASectionMayHaveChanged(t *testing.T) {
-	const constant, lost, gained = "group:constant", "group:lost", "group:gained"
-	for section, expectedStatus := range map[*pb.SectionACL]int{
-		{Allow: []string{constant, lost}}:                   http.StatusOK,
-		{Allow: []string{"group:other"}}:                    http.StatusOK,
-		{Allow: []string{gained}, Deny: []string{constant}}: http.StatusOK,
-		{Allow: []string{lost}}:                             http.StatusTooManyRequests,
-		{Allow: []string{gained}}:                           http.StatusTooManyRequests,
-		{Allow: []string{constant}, Deny: []string{gained}}: http.StatusTooManyRequests,
-		{Allow: []string{constant}, Deny: []string{lost}}:   http.StatusTooManyRequests,
-	} {
-		f := startFixture(t, &fakeNode{
-			onResolveUser: func(request *pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
-				return &pb.ResolveUserResponse{Principals: &pb.Principals{Names: []string{constant, lost}, MembershipTimestamp: request.GetChangedAfterTimestamp() + 1},
-					ChangedGroups: &pb.ChangedGroups{Gained: []string{gained}, Lost: []string{lost}}}, nil
-			},
-			onGetDocument: func(request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
-				if request.Principals.MembershipTimestamp == 3 {
-					return nil, apierror.New(apierror.Overloaded, "third read")
-				}
-				put := &pb.Operation{Content: document.EncodeContent(nil, nil, nil), Acl: &pb.ACL{Allow: []string{constant}, Sections: []*pb.SectionACL{section}}}
-				return &pb.GetDocumentResponse{WriteTimestamp: request.Principals.MembershipTimestamp, Document: put}, nil
-			},
-		})
-		reply, text := f.sendRequest("GET /v1/orgs/split/documents/"+findIDOutsideHomePartition()+"?user=ann", nil)
-		require.Equal(t, expectedStatus, reply.StatusCode, "%v: %s", section, text)
 	}
 }

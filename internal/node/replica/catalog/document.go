@@ -138,7 +138,8 @@ func (p payload) getACLBytes() []byte {
 
 // listLists is an iter.Seq2 of the lists of the document and of its sections.
 func (p payload) listLists(yield func(list principalList, isDeny bool) bool) {
-	if allow, deny, _ := p.cutACL(); !yield(allow, false) || !yield(deny, true) {
+	// Most payloads have only two lists, each after one byte.
+	if allow, deny, rest := p.cutACL(); !yield(allow, false) || !yield(deny, true) || len(p) <= 2+len(allow)+len(deny)+len(rest) {
 		return
 	}
 	for rule := range p.getSectionRules().listRules {
