@@ -7,7 +7,7 @@ This is that part, from the profiles of all nodes 5 s into the last build, scale
 
 | Work of the node | Core-seconds | Change |
 | --- | --- | --- |
-| First touches of the index cache | 6.8 | [A reserve of pages](#first-touches) |
+| First touches of the index cache | 6.8 | A reserve of pages |
 | Sending | 3.9 | |
 | Receiving and decrypting | 2.9 | |
 | Finding the documents of new segments in the catalog | 2.7 | Batches |
