@@ -29,6 +29,16 @@ const (
 type Class struct {
 	median, hedgeDelay atomic.Int64
 	hasLostHedge       atomic.Bool
+	parallel           atomic.Pointer[Class]
+}
+
+// GetParallelClass returns the Class of the requests of c that ask several servers at once for equal work. Its hedge delay counts from
+// the first of their answers, and so includes neither the size of a request nor the caller's own stalls.
+func (c *Class) GetParallelClass() *Class {
+	if c.parallel.Load() == nil {
+		c.parallel.CompareAndSwap(nil, &Class{})
+	}
+	return c.parallel.Load()
 }
 
 // RecordAnswer adds the latency of an answer, and returns the median before it.

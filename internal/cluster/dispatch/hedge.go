@@ -10,6 +10,18 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
+// startHedgeTimers follows the first answer of several calls. Partitions are samples of their organization, so the others need about as long.
+func (c *readCall[Reply]) startHedgeTimers() {
+	c.awaitsFirstAnswer = false
+	now, congestionDelay := time.Now(), c.dispatcher.getCongestionDelay()
+	for i := range c.states {
+		state := &c.states[i]
+		if hedgeTime := now.Add(max(state.hedgeDelay, congestionDelay)); len(state.running) == 1 && hedgeTime.Before(state.wakeTime) {
+			c.scheduleWake(state, hedgeTime)
+		}
+	}
+}
+
 // admitAttempt decides on a further attempt for a target without an answer, and probes the nodes that it waits for.
 //
 // Until the target isLate, a hedge needs a better replica and nodes that are not congested, so that saturation causes no further
@@ -79,7 +91,7 @@ func (c *readCall[Reply]) recordOutcome(index int, answer batchResult[Reply]) {
 		c.Class.RecordLostHedge(state.hedgeDelay)
 	}
 	for _, node := range overtakenNodes {
-		if answer.latency <= state.hedgeDelay {
+		if 2*answer.latency <= time.Since(state.startTime) {
 			d.budget.RefundHedge()
 		}
 		d.getPeer(node.ID).recordLoss(id, lossWeight)
