@@ -26,6 +26,7 @@ import (
 var (
 	busyPartitionCount = flag.Int("busy-partitions", 2, "the partitions of the busy organization")
 	busyDuration       = flag.Duration("busy-duration", 4*time.Second, "the measured virtual time of the busy organization")
+	busySlowShare      = flag.Float64("busy-slow-share", 0, "the share of the busy organization's machines that have slowStalls")
 	busyDelayFactor    = flag.Float64("busy-delay-factor", 1, "multiplies the delays of the busy organization's machines")
 )
 
@@ -47,6 +48,9 @@ func buildStalls(factor float64) simulator.Stalls {
 	millisecond := *busyDelayFactor * float64(time.Millisecond)
 	return simulator.Stalls{MeanWait: time.Duration(4 * millisecond), MeanStall: time.Duration(22 * millisecond), ConnectionShare: 0.04 * factor, PauseShare: 0.015 * factor}
 }
+
+// slowStalls are those of a machine that loses two or three cores to its host during a build. Its round trips have a p99 of about 130 ms.
+var slowStalls = simulator.Stalls{MeanWait: 6 * time.Millisecond, MeanStall: 35 * time.Millisecond, ConnectionShare: 0.15, PauseShare: 0.1}
 
 // busyTraffic writes and searches one split organization. As among millions of documents, the written ones match the queries, but
 // are not among their hits. Only one goroutine of a simulation runs at a time, so it needs no mutex.
@@ -186,7 +190,11 @@ func TestSimulatedBusyOrganizationNeedsFewRoundsAndBarriers(t *testing.T) {
 
 		machines := rand.New(rand.NewPCG(*firstSimulatedSeed, 0))
 		for _, p := range slices.Concat(started.Nodes, started.Routers) {
-			p.StartStalls(ctx, buildStalls(math.Exp(machines.NormFloat64()/2-0.125)))
+			stalls := buildStalls(math.Exp(machines.NormFloat64()/2 - 0.125))
+			if machines.Float64() < *busySlowShare {
+				stalls = slowStalls
+			}
+			p.StartStalls(ctx, stalls)
 			require.NoError(t, p.SetFaults(fault.Plan{SyncDelay: time.Duration(*busyDelayFactor * float64(8*time.Millisecond))}))
 		}
 		simulator.SetOwnStalls(buildStalls(1))
