@@ -1138,8 +1138,10 @@ type SearchResponse struct {
 	MembershipChanges *MembershipList `protobuf:"bytes,25,opt,name=membership_changes,json=membershipChanges,proto3" json:"membership_changes,omitempty"`
 	// Only in the reply to Score: the organization's writes up to this position are confirmed.
 	ConfirmedTimestamp uint64 `protobuf:"fixed64,26,opt,name=confirmed_timestamp,json=confirmedTimestamp,proto3" json:"confirmed_timestamp,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// One for each of ScoreRequest.words.
+	Corrections   []*Correction `protobuf:"bytes,120,rep,name=corrections,proto3" json:"corrections,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
@@ -1366,6 +1368,13 @@ func (x *SearchResponse) GetConfirmedTimestamp() uint64 {
 		return x.ConfirmedTimestamp
 	}
 	return 0
+}
+
+func (x *SearchResponse) GetCorrections() []*Correction {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
 }
 
 type PartitionRead struct {
@@ -1759,6 +1768,8 @@ type ScoreRequest struct {
 	IsGuess bool `protobuf:"varint,9,opt,name=is_guess,json=isGuess,proto3" json:"is_guess,omitempty"`
 	// That of the router's HomeCopy, or 0.
 	CopyTimestamp uint64 `protobuf:"fixed64,10,opt,name=copy_timestamp,json=copyTimestamp,proto3" json:"copy_timestamp,omitempty"`
+	// With is_guess, the words that may have a typo. The home partition checks them, and each answer counts them and their candidates within one edit.
+	Words         []*Correction `protobuf:"bytes,120,rep,name=words,proto3" json:"words,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1861,6 +1872,13 @@ func (x *ScoreRequest) GetCopyTimestamp() uint64 {
 		return x.CopyTimestamp
 	}
 	return 0
+}
+
+func (x *ScoreRequest) GetWords() []*Correction {
+	if x != nil {
+		return x.Words
+	}
+	return nil
 }
 
 type CopyHomeRequest struct {
@@ -2553,7 +2571,8 @@ const file_query_proto_rawDesc = "" +
 	"\x05group\x18s \x01(\x06R\x05group\"7\n" +
 	"\x05Facet\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xf9\t\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xb5\n" +
+	"\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -2589,7 +2608,8 @@ const file_query_proto_rawDesc = "" +
 	"principals\x18\x18 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
 	"principals\x12K\n" +
 	"\x12membership_changes\x18\x19 \x01(\v2\x1c.genswitch.v1.MembershipListR\x11membershipChanges\x12/\n" +
-	"\x13confirmed_timestamp\x18\x1a \x01(\x06R\x12confirmedTimestampB\x17\n" +
+	"\x13confirmed_timestamp\x18\x1a \x01(\x06R\x12confirmedTimestamp\x12:\n" +
+	"\vcorrections\x18x \x03(\v2\x18.genswitch.v1.CorrectionR\vcorrectionsB\x17\n" +
 	"\x15_membership_timestamp\"\x86\x02\n" +
 	"\rPartitionRead\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
@@ -2632,7 +2652,7 @@ const file_query_proto_rawDesc = "" +
 	"\x0fgeneration_uuid\x18. \x01(\fR\x0egenerationUuid\"\x7f\n" +
 	"\x12StatisticsResponse\x12;\n" +
 	"\aanswers\x18\x01 \x03(\v2!.genswitch.v1.PartitionStatisticsR\aanswers\x12,\n" +
-	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\"\xdb\x03\n" +
+	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\"\x8b\x04\n" +
 	"\fScoreRequest\x12;\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1b.genswitch.v1.PartitionReadR\n" +
@@ -2648,7 +2668,8 @@ const file_query_proto_rawDesc = "" +
 	"\x06sample\x18\b \x01(\v2\x18.genswitch.v1.PageSampleR\x06sample\x12\x19\n" +
 	"\bis_guess\x18\t \x01(\bR\aisGuess\x12%\n" +
 	"\x0ecopy_timestamp\x18\n" +
-	" \x01(\x06R\rcopyTimestampB\f\n" +
+	" \x01(\x06R\rcopyTimestamp\x12.\n" +
+	"\x05words\x18x \x03(\v2\x18.genswitch.v1.CorrectionR\x05wordsB\f\n" +
 	"\n" +
 	"_min_score\"i\n" +
 	"\x0fCopyHomeRequest\x12!\n" +
@@ -2752,8 +2773,8 @@ var file_query_proto_goTypes = []any{
 	(*RangeCounts)(nil),         // 32: genswitch.v1.RangeCounts
 	(*GroupSample)(nil),         // 33: genswitch.v1.GroupSample
 	(*Principals)(nil),          // 34: genswitch.v1.Principals
-	(*CandidateRequest)(nil),    // 35: genswitch.v1.CandidateRequest
-	(*Correction)(nil),          // 36: genswitch.v1.Correction
+	(*Correction)(nil),          // 35: genswitch.v1.Correction
+	(*CandidateRequest)(nil),    // 36: genswitch.v1.CandidateRequest
 	(*StatisticsTable)(nil),     // 37: genswitch.v1.StatisticsTable
 }
 var file_query_proto_depIdxs = []int32{
@@ -2777,50 +2798,52 @@ var file_query_proto_depIdxs = []int32{
 	33, // 17: genswitch.v1.SearchResponse.group_sample:type_name -> genswitch.v1.GroupSample
 	34, // 18: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
 	18, // 19: genswitch.v1.SearchResponse.membership_changes:type_name -> genswitch.v1.MembershipList
-	11, // 20: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	5,  // 21: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
-	35, // 22: genswitch.v1.StatisticsRequest.candidates:type_name -> genswitch.v1.CandidateRequest
-	34, // 23: genswitch.v1.StatisticsRequest.principals:type_name -> genswitch.v1.Principals
-	30, // 24: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
-	2,  // 25: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
-	34, // 26: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
-	36, // 27: genswitch.v1.PartitionStatistics.corrections:type_name -> genswitch.v1.Correction
-	13, // 28: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
-	31, // 29: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
-	11, // 30: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	5,  // 31: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
-	34, // 32: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
-	20, // 33: genswitch.v1.ScoreRequest.sample:type_name -> genswitch.v1.PageSample
-	5,  // 34: genswitch.v1.CopyHomeRequest.search:type_name -> genswitch.v1.SearchRequest
-	37, // 35: genswitch.v1.HomeCopy.table:type_name -> genswitch.v1.StatisticsTable
-	18, // 36: genswitch.v1.HomeCopy.memberships:type_name -> genswitch.v1.MembershipList
-	19, // 37: genswitch.v1.MembershipList.entries:type_name -> genswitch.v1.MembershipEntry
-	10, // 38: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
-	31, // 39: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
-	6,  // 40: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
-	22, // 41: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
-	5,  // 42: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
-	7,  // 43: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
-	34, // 44: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
-	24, // 45: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
-	31, // 46: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
-	5,  // 47: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
-	12, // 48: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
-	15, // 49: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
-	23, // 50: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
-	16, // 51: genswitch.v1.Query.CopyHome:input_type -> genswitch.v1.CopyHomeRequest
-	0,  // 52: genswitch.v1.Query.GetBounds:input_type -> genswitch.v1.BoundsRequest
-	10, // 53: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
-	14, // 54: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
-	21, // 55: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
-	25, // 56: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	17, // 57: genswitch.v1.Query.CopyHome:output_type -> genswitch.v1.HomeCopy
-	1,  // 58: genswitch.v1.Query.GetBounds:output_type -> genswitch.v1.BoundsResponse
-	53, // [53:59] is the sub-list for method output_type
-	47, // [47:53] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	35, // 20: genswitch.v1.SearchResponse.corrections:type_name -> genswitch.v1.Correction
+	11, // 21: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	5,  // 22: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
+	36, // 23: genswitch.v1.StatisticsRequest.candidates:type_name -> genswitch.v1.CandidateRequest
+	34, // 24: genswitch.v1.StatisticsRequest.principals:type_name -> genswitch.v1.Principals
+	30, // 25: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
+	2,  // 26: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
+	34, // 27: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
+	35, // 28: genswitch.v1.PartitionStatistics.corrections:type_name -> genswitch.v1.Correction
+	13, // 29: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
+	31, // 30: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
+	11, // 31: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	5,  // 32: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
+	34, // 33: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
+	20, // 34: genswitch.v1.ScoreRequest.sample:type_name -> genswitch.v1.PageSample
+	35, // 35: genswitch.v1.ScoreRequest.words:type_name -> genswitch.v1.Correction
+	5,  // 36: genswitch.v1.CopyHomeRequest.search:type_name -> genswitch.v1.SearchRequest
+	37, // 37: genswitch.v1.HomeCopy.table:type_name -> genswitch.v1.StatisticsTable
+	18, // 38: genswitch.v1.HomeCopy.memberships:type_name -> genswitch.v1.MembershipList
+	19, // 39: genswitch.v1.MembershipList.entries:type_name -> genswitch.v1.MembershipEntry
+	10, // 40: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
+	31, // 41: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
+	6,  // 42: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
+	22, // 43: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
+	5,  // 44: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
+	7,  // 45: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
+	34, // 46: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
+	24, // 47: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
+	31, // 48: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
+	5,  // 49: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
+	12, // 50: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
+	15, // 51: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
+	23, // 52: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
+	16, // 53: genswitch.v1.Query.CopyHome:input_type -> genswitch.v1.CopyHomeRequest
+	0,  // 54: genswitch.v1.Query.GetBounds:input_type -> genswitch.v1.BoundsRequest
+	10, // 55: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
+	14, // 56: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
+	21, // 57: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
+	25, // 58: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	17, // 59: genswitch.v1.Query.CopyHome:output_type -> genswitch.v1.HomeCopy
+	1,  // 60: genswitch.v1.Query.GetBounds:output_type -> genswitch.v1.BoundsResponse
+	55, // [55:61] is the sub-list for method output_type
+	49, // [49:55] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }

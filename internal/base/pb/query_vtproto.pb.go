@@ -418,6 +418,13 @@ func (m *SearchResponse) CloneVT() *SearchResponse {
 		tmpVal := *rhs
 		r.MembershipTimestamp = &tmpVal
 	}
+	if rhs := m.Corrections; rhs != nil {
+		tmpContainer := make([]*Correction, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Corrections = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -564,6 +571,13 @@ func (m *ScoreRequest) CloneVT() *ScoreRequest {
 	if rhs := m.MinScore; rhs != nil {
 		tmpVal := *rhs
 		r.MinScore = &tmpVal
+	}
+	if rhs := m.Words; rhs != nil {
+		tmpContainer := make([]*Correction, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Words = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1457,6 +1471,23 @@ func (this *SearchResponse) EqualVT(that *SearchResponse) bool {
 	if this.IsTotalEstimated != that.IsTotalEstimated {
 		return false
 	}
+	if len(this.Corrections) != len(that.Corrections) {
+		return false
+	}
+	for i, vx := range this.Corrections {
+		vy := that.Corrections[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Correction{}
+			}
+			if q == nil {
+				q = &Correction{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if this.IsSampled != that.IsSampled {
 		return false
 	}
@@ -1703,6 +1734,23 @@ func (this *ScoreRequest) EqualVT(that *ScoreRequest) bool {
 	}
 	if this.CopyTimestamp != that.CopyTimestamp {
 		return false
+	}
+	if len(this.Words) != len(that.Words) {
+		return false
+	}
+	for i, vx := range this.Words {
+		vy := that.Words[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Correction{}
+			}
+			if q == nil {
+				q = &Correction{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3066,6 +3114,20 @@ func (m *SearchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if len(m.Corrections) > 0 {
+		for iNdEx := len(m.Corrections) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Corrections[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.IsTotalEstimated {
 		i--
 		if m.IsTotalEstimated {
@@ -3702,6 +3764,20 @@ func (m *ScoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Words) > 0 {
+		for iNdEx := len(m.Words) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Words[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.CopyTimestamp != 0 {
 		i -= 8
@@ -4863,6 +4939,12 @@ func (m *SearchResponse) SizeVT() (n int) {
 	if m.IsTotalEstimated {
 		n += 3
 	}
+	if len(m.Corrections) > 0 {
+		for _, e := range m.Corrections {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.IsSampled {
 		n += 3
 	}
@@ -5047,6 +5129,12 @@ func (m *ScoreRequest) SizeVT() (n int) {
 	}
 	if m.CopyTimestamp != 0 {
 		n += 9
+	}
+	if len(m.Words) > 0 {
+		for _, e := range m.Words {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8863,6 +8951,40 @@ func (m *SearchResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsTotalEstimated = bool(v != 0)
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Corrections", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Corrections = append(m.Corrections, &Correction{})
+			if err := m.Corrections[len(m.Corrections)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsSampled", wireType)
@@ -10065,6 +10187,40 @@ func (m *ScoreRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.CopyTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Words", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Words = append(m.Words, &Correction{})
+			if err := m.Words[len(m.Words)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

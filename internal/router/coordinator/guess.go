@@ -10,8 +10,8 @@ import (
 
 // Guesser predicts what the home partition will decide. Safety does not depend on it.
 type Guesser interface {
-	// GuessSearch returns query with a generation and statistics, and the principals of its user, or nil. It does not modify query.
-	GuessSearch(query *pb.SearchRequest) (*pb.SearchRequest, *pb.Principals)
+	// GuessSearch returns query with a generation and statistics, the principals of its user and pb.ScoreRequest.Words, or nil. It does not modify query.
+	GuessSearch(query *pb.SearchRequest) (*pb.SearchRequest, *pb.Principals, []*pb.Correction)
 	// GetTimestamp returns pb.ScoreRequest.CopyTimestamp.
 	GetTimestamp() uint64
 	// RecordHomeAnswer takes the answer to a request with that timestamp.
@@ -24,11 +24,12 @@ func (s *Search) scoreWithGuess() (home *pb.SearchResponse, areOthersValid bool,
 	if s.Guesser == nil {
 		return nil, false, nil
 	}
-	guessed, principals := s.Guesser.GuessSearch(s.query)
+	guessed, principals, words := s.Guesser.GuessSearch(s.query)
 	if guessed == nil {
 		return nil, false, nil
 	}
 	request := s.buildScoreRequest(s.parts, principals, nil)
+	request.Words, s.words = words, words
 	if request.Search, request.IsGuess, s.ExtraRound = guessed, true, ExtraGuess; s.isRanked() {
 		request.MinScore = new(0.0)
 		s.limitHitCounts(request.Partitions)

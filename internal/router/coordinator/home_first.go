@@ -10,9 +10,6 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/parser"
 )
 
-// maxHomeThresholdMissChance is far below 1%, since a miss repeats a round.
-const maxHomeThresholdMissChance = 0.002
-
 // ExtraRound is the reason for which a search called a partition more than once.
 type ExtraRound int
 
@@ -23,19 +20,21 @@ const (
 	ExtraUser
 	ExtraGuess
 	ExtraThreshold
+	ExtraCorrections
 	// ExtraStatistics means that FindPage has answered.
 	ExtraStatistics
 )
 
 // ExtraRoundNames is indexed by ExtraRound.
-var ExtraRoundNames = [...]string{"none", "texts", "user", "guess", "threshold", "statistics"}
+var ExtraRoundNames = [...]string{"none", "texts", "user", "guess", "threshold", "corrections", "statistics"}
 
 // FindPageFromTable answers the query of an organization that has a table of statistics, usually with one call for each partition.
 // Unless s.Guesser has a guess, the home partition resolves the user and scores first. It returns neither a page nor an error
-// if FindPage of a new Search must answer instead: if the partitions must agree on the query's expansion, for a total or a sort
+// if FindPage of a new Search must answer instead: if the partitions must agree on the names of attributes, for typos, a total or a sort
 // without a right guess, if the user's memberships change, and if one partition has improbably many hits of the page. guessedGenerationID is that of FindPage.
 func (s *Search) FindPageFromTable(memory *Memory, guessedGenerationID uint64) (*pb.SearchResponse, error) {
-	if q := s.query; s.needsBatches() || q.Statistics == nil && (q.CorrectsTypos || parser.MayHaveCondition(q)) {
+	query := s.query
+	if s.needsBatches() || query.Statistics == nil && parser.MayHaveCondition(query) {
 		return nil, nil
 	}
 	if s.query.Statistics.GetTableId() == 0 && (s.query.Statistics != nil || !memory.hadTable(s.parts[0].ID, guessedGenerationID)) {
@@ -44,7 +43,12 @@ func (s *Search) FindPageFromTable(memory *Memory, guessedGenerationID uint64) (
 	s.RecallTokens(memory)
 	defer s.RecordAnswers(memory)
 	page, err := s.scoreFromTable()
-	if page == nil || err != nil || s.mayLackHits(page) {
+	if page == nil || err != nil {
+		return nil, err
+	}
+	if corrections, err := s.findGuessedCorrections(page); len(corrections) > 0 {
+		return s.findCorrectedPage(memory, query, corrections, page.Stale)
+	} else if err != nil || s.mayLackHits(page) {
 		return nil, err
 	}
 	home := s.parts[0].answer
@@ -81,9 +85,10 @@ func (s *Search) isRanked() bool { return !s.query.CountTotal && s.query.Sort ==
 // scoreFromTable returns the page of all partitions' answers, or nil.
 func (s *Search) scoreFromTable() (*pb.SearchResponse, error) {
 	s.sample = &pb.PageSample{}
+	mayHaveTypos := s.query.CorrectsTypos && s.query.Statistics == nil && s.query.Expansion == nil
 	home, areOthersValid, err := s.scoreWithGuess()
-	if err == nil && !s.isRanked() && !areOthersValid {
-		// Any recent ACL would cost a third round, which FindPage avoids.
+	if err == nil && (!s.isRanked() || mayHaveTypos) && !areOthersValid {
+		// Words must be counted with the right principals. For a total or a sort, any recent ACL would cost a third round, which FindPage avoids.
 		return nil, nil
 	} else if home == nil && err == nil {
 		s.parts[0].maxHitCount = 0
@@ -98,7 +103,7 @@ func (s *Search) scoreFromTable() (*pb.SearchResponse, error) {
 	for _, hit := range home.Hits {
 		s.sample.Scores = append(s.sample.Scores, hit.Score)
 	}
-	threshold := s.estimateThreshold(s.parts[:1], s.parts, maxHomeThresholdMissChance)
+	threshold := s.estimateThreshold()
 	return s.scoreAboveThreshold(s.parts, s.parts[1:], home.Principals, threshold)
 }
 

@@ -10,18 +10,13 @@ import (
 )
 
 const (
-	// partsPerSamplePart sets the size of the sample, which is scored first. Fewer partitions have none.
-	partsPerSamplePart = 8
-	// minSampledPostingCount is the number of postings of a query's terms from which a threshold repays the sample's round.
-	minSampledPostingCount = 1 << 20
 	// Up to maxEarlyTextParts partitions return texts with their scores. More would read several times as many texts as the page has.
 	maxEarlyTextParts = 12
-	// maxThresholdMissChance bounds the chance that a threshold is above the page's last score.
-	maxThresholdMissChance = 0.02
+	// maxThresholdMissChance bounds the chance that a threshold is above the page's last score. It is far below 1%, since a miss repeats a round.
+	maxThresholdMissChance = 0.002
 )
 
-// scoreParts runs a scoring round, and returns its page without texts. Partitions skip the matches below a threshold.
-// One that proves too high costs a further round, and never changes the page.
+// scoreParts runs a scoring round, and returns its page without texts.
 func (s *Search) scoreParts(principals *pb.Principals) (*pb.SearchResponse, error) {
 	// A partition had no match in the view of its statistics, whatever the principals. That is a valid answer.
 	parts := slices.DeleteFunc(slices.Clone(s.parts), func(p *part) bool { return p.hasNoMatch })
@@ -37,14 +32,11 @@ func (s *Search) scoreParts(principals *pb.Principals) (*pb.SearchResponse, erro
 	if s.query.Sort != nil {
 		return s.scoreInBatches(parts, principals, func(*pb.SearchResponse) error { return nil })
 	}
-	sample, others := s.selectSample(parts)
-	if err := s.requestScores(sample, principals, nil); err != nil {
-		return nil, err
-	}
-	return s.scoreAboveThreshold(parts, others, principals, s.estimateThreshold(sample, parts, maxThresholdMissChance))
+	return s.scoreAboveThreshold(parts, parts, principals, 0)
 }
 
 // scoreAboveThreshold scores others, and returns the page of parts, of which the rest has answered.
+// A threshold that proves too high costs a further round, and never changes the page.
 func (s *Search) scoreAboveThreshold(parts, others []*part, principals *pb.Principals, threshold float64) (*pb.SearchResponse, error) {
 	if err := s.requestScores(others, principals, &threshold); err != nil {
 		return nil, err
@@ -81,33 +73,14 @@ func (s *Search) acceptScores(p *part, answer *pb.SearchResponse) error {
 	return cmp.Or(s.acceptAnswer(p, answer.Range, answer.Timestamp), s.checkGeneration(p, answer.GenerationId, answer.GenerationUuid))
 }
 
-// selectSample rotates with the query text, which spreads the samples' work and keeps a repeated query cacheable.
-func (s *Search) selectSample(parts []*part) (sample, others []*part) {
-	sampleCount := len(parts) / partsPerSamplePart
-	var postingCount uint64
-	for _, frequency := range s.query.Statistics.GetChunkFrequencies() {
-		postingCount += frequency
+// estimateThreshold returns a score that the whole page probably reaches, or 0. The home partition, which has answered, is a uniform
+// sample of the organization.
+func (s *Search) estimateThreshold() float64 {
+	hits := s.parts[0].answer.Hits
+	if rank := document.FindUnlikelyRank(int(s.query.Limit), s.measureKeyShare(s.parts[:1]), maxThresholdMissChance); rank <= len(hits) {
+		return hits[rank-1].Score
 	}
-	if sampleCount == 0 || postingCount < minSampledPostingCount {
-		return nil, parts
-	}
-	offset := keyspace.HashName(s.query.Query) % uint64(len(parts))
-	rotated := slices.Concat(parts[offset:], parts[:offset])
-	return rotated[:sampleCount], rotated[sampleCount:]
-}
-
-// estimateThreshold returns a score that the whole page of parts probably reaches, or 0. Partitions are uniform
-// samples of the organization.
-func (s *Search) estimateThreshold(sample, parts []*part, missChance float64) float64 {
-	hits := s.mergeAnswers(sample).Hits
-	if len(hits) == 0 {
-		return 0
-	}
-	rank := document.FindUnlikelyRank(int(s.query.Limit), s.measureKeyShare(sample)/s.measureKeyShare(parts), missChance)
-	if rank > len(hits) {
-		return 0
-	}
-	return hits[rank-1].Score
+	return 0
 }
 
 func (s *Search) measureKeyShare(parts []*part) (keyShare float64) {

@@ -95,22 +95,22 @@ func (c *Copy) applyChanges(changes *pb.MembershipList) {
 }
 
 // GuessSearch implements coordinator.Guesser.
-func (c *Copy) GuessSearch(query *pb.SearchRequest) (*pb.SearchRequest, *pb.Principals) {
+func (c *Copy) GuessSearch(query *pb.SearchRequest) (_ *pb.SearchRequest, _ *pb.Principals, words []*pb.Correction) {
 	// A later page has both a generation and statistics.
 	if c.table == nil || len(query.Query) > maxQueryBytes || query.After == nil && (query.GenerationId != 0 || query.Statistics != nil) {
-		return nil, nil
+		return nil, nil, nil
 	}
 	if query.After == nil {
 		parsed := parser.ParseRequest(c.scheme, query, c.environment)
 		query = query.CloneVT()
 		query.GenerationId, query.Statistics = c.generationID, search.EncodeTableStatistics(parsed.Plan, c.table, query.ListsTerms)
-		query.Statistics.Expansion = parsed.GetExpansion()
+		query.Statistics.Expansion, words = parsed.GetExpansion(), parsed.ListCorrectableWords()
 	}
 	principals := c.resolveUser(query.User)
 	if principals == nil {
-		return nil, nil
+		return nil, nil, nil
 	}
-	return query, principals
+	return query, principals, words
 }
 
 // GetTimestamp implements coordinator.Guesser.

@@ -38,7 +38,7 @@ func TestCopyFollowsNestedGroupsAndChangesThatArriveOutOfOrder(t *testing.T) {
 	guesser := newCopy(testKey, source, scheme, nil)
 	requireNames := func(expected string) {
 		t.Helper()
-		query, principals := guesser.GuessSearch(&pb.SearchRequest{Org: testKey.Org, User: "ann", Query: "vpn"})
+		query, principals, _ := guesser.GuessSearch(&pb.SearchRequest{Org: testKey.Org, User: "ann", Query: "vpn"})
 		require.Equal(t, strings.Fields(expected), principals.Names)
 		require.Equal(t, []uint64{testKey.GenerationID, 2}, []uint64{query.GenerationId, query.Statistics.ChunkFrequencies[0]})
 	}
@@ -56,7 +56,7 @@ func TestCopyGuessesNothingCostly(t *testing.T) {
 	}
 	source, scheme := newTestSource(t, texts...)
 	for name, query := range map[string]*pb.SearchRequest{"many groups": {User: "many"}, "long query": {Query: strings.Repeat("a ", maxQueryBytes)}} {
-		guessed, _ := newCopy(testKey, source, scheme, nil).GuessSearch(query)
+		guessed, _, _ := newCopy(testKey, source, scheme, nil).GuessSearch(query)
 		require.Nil(t, guessed, name)
 	}
 }

@@ -67,6 +67,18 @@ func TestSearchesFromATableEqualTheReferenceAndEachOther(t *testing.T) {
 		}
 		o.requireActiveAnswers(newGeneration)
 	}
+	// A correct query takes no further round, one edit takes one, and two edits take two.
+	for query, rounds := range map[string][]string{
+		"reset printer": guessedRounds, "reset pirnter": {api.RoundSearch, api.RoundSearch}, "pasword lpatop": {api.RoundSearch, api.RoundSearch},
+		"tiimeoutt": {api.RoundSearch, api.RoundStatistics, api.RoundSearch},
+	} {
+		request := client.SearchRequest{Query: query, Typos: client.TyposAuto}
+		response := guessed.waitForRounds(f.api, request, rounds)
+		require.Equal(t, len(rounds) > 1, response.CorrectedQuery != "", query)
+		guessed.requireEqualAfterStatistics(request, response)
+		request.Cursor = response.NextCursor
+		require.NotEmpty(t, guessed.waitForRounds(f.api, request, guessedRounds).Hits)
+	}
 	byPriority := &client.Sort{Attribute: "priority", Order: client.OrderDescending}
 	for _, request := range []client.SearchRequest{
 		{Query: "reset vpn", Total: true, Facets: []string{"priority"}},
@@ -77,14 +89,14 @@ func TestSearchesFromATableEqualTheReferenceAndEachOther(t *testing.T) {
 	}
 }
 
-// requireEqualAfterStatistics compares response with the answer of the rounds that any search can take. No word of request has a typo.
+// requireEqualAfterStatistics compares response with the answer of the rounds that any search can take.
 func (o *organization) requireEqualAfterStatistics(request client.SearchRequest, response *client.SearchResponse) {
 	o.t.Helper()
-	request.Typos, request.Profile = client.TyposAuto, true
+	request.Query, request.Typos, request.Profile = request.Query+unguessedPadding, client.TyposAuto, true
 	expected := o.searchUntilFresh(o.api, request)
 	require.Equal(o.t, api.RoundStatistics, expected.Profile.Rounds[0].Name)
 	require.NotEmpty(o.t, expected.Hits)
-	require.Equal(o.t, []any{expected.Hits, expected.Total, expected.Facets}, []any{response.Hits, response.Total, response.Facets})
+	require.Equal(o.t, []any{expected.Hits, expected.Total, expected.Facets, strings.TrimSpace(expected.CorrectedQuery)}, []any{response.Hits, response.Total, response.Facets, response.CorrectedQuery})
 }
 
 // Each change goes through another router than the searches, whose copy is then wrong.

@@ -20,15 +20,15 @@ type modelGuesser struct {
 	generationID uint64
 }
 
-func (g modelGuesser) GuessSearch(query *pb.SearchRequest) (*pb.SearchRequest, *pb.Principals) {
+func (g modelGuesser) GuessSearch(query *pb.SearchRequest) (*pb.SearchRequest, *pb.Principals, []*pb.Correction) {
 	choice := g.choose(5)
 	if choice == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	g.logStep(fmt.Sprintf("The router guesses the groups %02b", choice-1))
 	query = query.CloneVT()
 	query.GenerationId, query.Statistics = cmp.Or(query.GenerationId, g.generationID), &pb.Statistics{TableId: 1}
-	return query, (&instant{userGroups: choice - 1}).getPrincipals()
+	return query, (&instant{userGroups: choice - 1}).getPrincipals(), nil
 }
 
 func (modelGuesser) GetTimestamp() uint64                { return 0 }

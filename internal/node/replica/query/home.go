@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/fault"
@@ -22,7 +23,7 @@ func (w *worker) scoreHome(index int, request *pb.ScoreRequest, limits rankLimit
 	} else if token := w.reads[index].MinTimestamp; token != 0 {
 		return nil, apierror.New(apierror.InvalidRequest, "min_timestamp is %d, expected 0 for the partition that resolves the user", token)
 	}
-	if isUsable, err := w.canScoreFromTable(v, request.IsGuess); !isUsable {
+	if isUsable, err := w.canScoreFromTable(v, request); !isUsable {
 		return &pb.SearchResponse{}, err
 	}
 	principals, err := w.resolvePrincipals(v.Catalog, w.request.User)
@@ -36,10 +37,10 @@ func (w *worker) scoreHome(index int, request *pb.ScoreRequest, limits rankLimit
 	return answer, err
 }
 
-// canScoreFromTable reports whether the request has a cursor, or v has a table and would choose the generation and the statistics that it has guessed.
-func (w *worker) canScoreFromTable(v *view, isGuess bool) (bool, error) {
+// canScoreFromTable reports whether the request has a cursor, or v has a table and would choose the generation, the statistics and the words that it has guessed.
+func (w *worker) canScoreFromTable(v *view, request *pb.ScoreRequest) (bool, error) {
 	table := v.findTable(w.request.Org)
-	if w.request.After != nil || table == nil || !isGuess {
+	if w.request.After != nil || table == nil || !request.IsGuess {
 		return w.request.After != nil || table != nil, nil
 	}
 	unguessed := w.request.CloneVT()
@@ -54,7 +55,7 @@ func (w *worker) canScoreFromTable(v *view, isGuess bool) (bool, error) {
 	query := parser.ParseRequest(v.generation.GetScheme(w.request.Org), unguessed, environment)
 	expected := search.EncodeTableStatistics(query.Plan, table, w.request.ListsTerms)
 	expected.Expansion = query.GetExpansion()
-	return expected.EqualVT(w.request.Statistics), nil
+	return expected.EqualVT(w.request.Statistics) && slices.EqualFunc(query.ListCorrectableWords(), request.Words, (*pb.Correction).EqualVT), nil
 }
 
 // CopyHome implements pb.QueryServer.

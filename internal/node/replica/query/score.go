@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -34,6 +35,12 @@ func (c *call) scorePartitions(request *pb.ScoreRequest, answers []*pb.SearchRes
 			var current *pb.Principals
 			current, err = w.resolvePrincipals(v.Catalog, c.request.User)
 			answer.MembershipTimestamp = new(current.GetMembershipTimestamp())
+		}
+		// The answer of a home partition that has declined the guess has no range.
+		if err == nil && len(request.Words) > 0 && answer.Range != nil {
+			candidates := &pb.CandidateRequest{Principals: cmp.Or(answer.Principals, request.Principals), Words: request.Words, EditCount: 1}
+			answer.Corrections, err = w.listCorrections(v, candidates, nil)
+			err = v.reportIndexError(c.request.Org, err)
 		}
 		if err != nil {
 			return err
