@@ -78,6 +78,8 @@ type replicaDefects struct {
 	omitsSecondBarrier, forgetsRejections, advancesTokens bool
 	// These make the home partition agree with any guess of the principals, or of the generation.
 	echoesPrincipals, acceptsAnyGeneration bool
+	// forgetsMembershipTimestamps makes the corrected search report that of the search before it.
+	forgetsMembershipTimestamps bool
 	// guesses is no defect. It lets the router guess, which multiplies the executions by 15.
 	guesses bool
 }
@@ -97,6 +99,8 @@ type modelCluster struct {
 	historyID uint64
 	// hasTable means that the home partition's statistics are from a table.
 	hasTable bool
+	// membershipTimestamp is that of the last answer of scoreHome.
+	membershipTimestamp uint64
 	// roundCount counts the rounds of all searches.
 	roundCount int
 }
@@ -180,6 +184,7 @@ func (c *modelCluster) Score(request *pb.ScoreRequest) (answers []*pb.SearchResp
 		answer := &pb.SearchResponse{Range: state.getRange(id).Encode(), Timestamp: state.positions[id], GenerationId: c.scoredGenerationID, HistoryId: c.historyID}
 		answer.Timestamp += uint64(convertToBit(c.advancesTokens))
 		answer.ConfirmedTimestamp = answer.Timestamp
+		answer.Corrections = countWords(request, state.getDocumentPartition() == id, state.getVisibleVersion(len(request.Principals.Names)))
 		if id == homeID && read.MinTimestamp == 0 {
 			answer.MembershipTimestamp = new(state.membershipTimestamp)
 		}
@@ -212,6 +217,16 @@ func (c *modelCluster) Score(request *pb.ScoreRequest) (answers []*pb.SearchResp
 	return answers, nil
 }
 
+// countWords makes each readable version of the document the source of a candidate, whose count is that version.
+func countWords(request *pb.ScoreRequest, hasDocument bool, version int64) []*pb.Correction {
+	if len(request.Words) == 0 {
+		return nil
+	} else if !hasDocument || version == 0 {
+		return []*pb.Correction{{}}
+	}
+	return []*pb.Correction{{Candidates: []*pb.Candidate{{Terms: []string{"word"}, DocumentCount: uint32(version)}}}}
+}
+
 // wasReadable reports whether the document is live in state, and a member of groups could read it earlier. Only then do the grants name it.
 func (c *modelCluster) wasReadable(state *instant, groups int) bool {
 	for i := 0; &c.history[i] != state && !state.isDeleted; i++ {
@@ -232,9 +247,14 @@ func (c *modelCluster) scoreHome(request *pb.ScoreRequest) *pb.SearchResponse {
 	if request.IsGuess && c.echoesPrincipals {
 		principals.Names = request.Principals.Names
 	}
+	if c.forgetsMembershipTimestamps && request.Search.Expansion != nil {
+		principals.MembershipTimestamp = c.membershipTimestamp
+	}
+	c.membershipTimestamp = principals.MembershipTimestamp
 	return &pb.SearchResponse{
 		Range: state.getRange(homeID).Encode(), Timestamp: state.positions[homeID], ConfirmedTimestamp: state.positions[homeID], HistoryId: c.historyID, Principals: principals,
-		GenerationId: cmp.Or(request.Search.GenerationId, state.generationID), Statistics: &pb.Statistics{TableId: 1},
+		GenerationId: cmp.Or(request.Search.GenerationId, state.generationID), Statistics: &pb.Statistics{TableId: 1, Expansion: request.Search.Expansion},
+		Corrections: countWords(request, false, 0),
 	}
 }
 

@@ -16,6 +16,8 @@ import (
 // maxWriteCount bounds the writes before and during one search.
 const maxWriteCount = 3
 
+const noLeakedWord property = "a correction is from a document that the user could read"
+
 // choices enumerates the executions of deterministic code, by running it again for each sequence of results of choose.
 type choices struct {
 	taken     []choice
@@ -100,8 +102,13 @@ func (c *modelCluster) checkPage(page *pb.SearchResponse, query *pb.SearchReques
 	for _, hit := range page.Hits {
 		version += hit.Version
 	}
-	wasTrue := slices.ContainsFunc(during, func(i instant) bool { return i.getVisibleVersion(i.userGroups) == version })
+	wasVisible := func(version int64) bool {
+		return slices.ContainsFunc(during, func(i instant) bool { return i.getVisibleVersion(i.userGroups) == version })
+	}
+	wasTrue, corrections := wasVisible(version), page.Statistics.GetExpansion().GetCorrections()
 	switch {
+	case len(corrections) > 0 && !wasVisible(int64(corrections[0].Candidates[0].DocumentCount)):
+		return noLeakedWord
 	case len(page.Hits) > 1, !wasTrue && version != 0:
 		return noLeak
 	case !wasTrue && !page.Stale:

@@ -20,15 +20,17 @@ type modelGuesser struct {
 	generationID uint64
 }
 
-func (g modelGuesser) GuessSearch(query *pb.SearchRequest) (*pb.SearchRequest, *pb.Principals, []*pb.Correction) {
+func (g modelGuesser) GuessSearch(query *pb.SearchRequest) (_ *pb.SearchRequest, _ *pb.Principals, words []*pb.Correction) {
 	choice := g.choose(5)
 	if choice == 0 {
 		return nil, nil, nil
 	}
 	g.logStep(fmt.Sprintf("The router guesses the groups %02b", choice-1))
-	query = query.CloneVT()
-	query.GenerationId, query.Statistics = cmp.Or(query.GenerationId, g.generationID), &pb.Statistics{TableId: 1}
-	return query, (&instant{userGroups: choice - 1}).getPrincipals(), nil
+	if query = query.CloneVT(); query.CorrectsTypos && query.Expansion == nil {
+		words = []*pb.Correction{{}}
+	}
+	query.GenerationId, query.Statistics = cmp.Or(query.GenerationId, g.generationID), &pb.Statistics{TableId: 1, Expansion: query.Expansion}
+	return query, (&instant{userGroups: choice - 1}).getPrincipals(), words
 }
 
 func (modelGuesser) GetTimestamp() uint64                { return 0 }
@@ -91,10 +93,11 @@ func TestHomeFirstKeepsEveryProperty(t *testing.T) {
 	for name, query := range map[string]*pb.SearchRequest{
 		"first page": {User: "u", Limit: 2},
 		"total":      {User: "u", Limit: 2, CountTotal: true},
+		"typos":      {User: "u", Limit: 2, CorrectsTypos: true},
 		"cursor":     {User: "u", Limit: 2, GenerationId: 1, Statistics: &pb.Statistics{TableId: 1}, After: &pb.SearchAfter{}},
 	} {
 		for _, guesses := range []bool{false, true} {
-			if query.CountTotal && !guesses {
+			if (query.CountTotal || query.CorrectsTypos) && !guesses {
 				continue
 			}
 			t.Run(fmt.Sprintf("%s, guesses=%t", name, guesses), func(t *testing.T) {
@@ -128,6 +131,12 @@ func TestReplicaDefectViolatesAPropertyOfHomeFirst(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOmittedMembershipTimestampLeaksACorrection(t *testing.T) {
+	t.Parallel()
+	defects := replicaDefects{guesses: true, forgetsMembershipTimestamps: true}
+	require.Equal(t, noLeakedWord, exploreExecutions(t, runHomeFirst, defects, &pb.SearchRequest{User: "u", Limit: 2, CorrectsTypos: true}))
 }
 
 func TestSearchTakesAFurtherRoundOnlyIfItDependsOnALaterWrite(t *testing.T) {
