@@ -155,7 +155,9 @@ func (s *ranker) evaluateBatch(batch []pendingDocument, isChecked bool) error {
 			e.remaining, e.batch[i].bound = append(e.remaining, &e.batch[i]), next.bound/s.minBoostFactors[int(next.sourceIndex)-s.lookup.firstSource]+s.prefixBound
 		}
 	}
-	s.setPrefixScores()
+	if s.setPrefixScores(); s.lookup.hidesSections {
+		s.prefetchSections(batch)
+	}
 	if err := e.selectByClauses(false); err != nil {
 		return err
 	}

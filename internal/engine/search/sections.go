@@ -21,18 +21,41 @@ import (
 type Sections struct {
 	// GetReadable returns those of a document, or document.AllSections if it has sections and all are readable.
 	GetReadable func(Ordinal) document.SectionSet
+	// RetainReadable, which only FindMatches needs, leaves the documents with a readable section among many ordinals.
+	RetainReadable func(*bitset.BitSet) error
 	// MayBePartial is false if no document has both readable and unreadable sections.
 	MayBePartial bool
+	// AreRare only orders the passes.
+	AreRare bool
 }
 
 // sectionSearch is the state of a Lookup with Sections.
 type sectionSearch struct {
 	Sections
 	plainQuery, completeQuery *queryplan.Plan
+	// recent has results of GetReadable, by the low bits of their ordinals. The evaluator asks for each term of a document.
+	recent [8 * maxBatchSize]readableSections
+	// undecided, unless nil, has the ordinals of the only documents that a pass must decide on.
+	undecided *bitset.BitSet
 	// These are buffers.
-	layout    segment.Layout
-	documents []uint32
-	partial   documentSet
+	layout   segment.Layout
+	pending  []pendingDocument
+	ordinals []Ordinal
+	partial  documentSet
+}
+
+type readableSections struct {
+	ordinal  Ordinal
+	isSet    bool
+	sections document.SectionSet
+}
+
+func (s *sectionSearch) getReadable(ordinal Ordinal) document.SectionSet {
+	entry := &s.recent[int(ordinal)%len(s.recent)]
+	if !entry.isSet || entry.ordinal != ordinal {
+		*entry = readableSections{ordinal, true, s.GetReadable(ordinal)}
+	}
+	return entry.sections
 }
 
 // SetSections lets Search, FindMatches and CountCandidates match the readable sections. Without it they match none.
@@ -101,7 +124,7 @@ func (l *Lookup) getPlainPrefix(index int) queryplan.Prefix {
 
 // hasReadableSection reports whether a document belongs to the pass in analysis.CompleteNamespace.
 func (s *sectionSearch) hasReadableSection(ordinal Ordinal) bool {
-	return s.GetReadable(ordinal) != 0
+	return s.getReadable(ordinal) != 0
 }
 
 // enterNamespace selects the plan of namespace, and returns options that accept only the documents of its pass. The caller must return to analysis.PlainNamespace.
@@ -113,13 +136,18 @@ func (l *Lookup) enterNamespace(namespace analysis.Namespace, options Options) O
 	return rejectOrdinals(options, func(ordinal Ordinal) bool { return s.hasReadableSection(ordinal) != isComplete })
 }
 
-// searchWithSections merges the pages of both passes. Sections mostly raise a score, so their pass finds the threshold.
+// searchWithSections merges the pages of both passes.
 func (l *Lookup) searchWithSections(ctx context.Context, options Options) ([]Hit, error) {
 	if options.FillPage != nil {
 		return l.fillPageWithSections(ctx, options)
 	}
-	hits, err := l.searchNamespace(ctx, l.enterNamespace(analysis.CompleteNamespace, options))
-	if options = l.enterNamespace(analysis.PlainNamespace, options); err != nil {
+	first, second := analysis.CompleteNamespace, analysis.PlainNamespace
+	if l.sections.AreRare {
+		first, second = second, first
+	}
+	defer l.enterNamespace(analysis.PlainNamespace, Options{})
+	hits, err := l.searchNamespace(ctx, l.enterNamespace(first, options))
+	if options = l.enterNamespace(second, options); err != nil {
 		return nil, err
 	} else if len(hits) > 0 && len(hits) == options.Limit {
 		options.MinScore = max(options.MinScore, hits[len(hits)-1].Score)
@@ -140,7 +168,7 @@ func (l *Lookup) fillPageWithSections(ctx context.Context, options Options) ([]H
 	if err != nil || len(indexes) == 0 {
 		return hits, err
 	}
-	defer l.enterNamespace(analysis.PlainNamespace, options)
+	defer l.enterNamespace(analysis.PlainNamespace, Options{})
 	options.FillPage = func(page Page) error {
 		for ordinal, i := range indexes {
 			page.OfferDocument(hits[i].SortKey, ordinal)
@@ -154,23 +182,54 @@ func (l *Lookup) fillPageWithSections(ctx context.Context, options Options) ([]H
 	return hits, err
 }
 
-// findMatchesWithSections is FindMatches. A pass may list documents that belong to the other, which matters only where the two disagree.
+func hasExclusion(clauses []queryplan.Clause) bool {
+	return slices.ContainsFunc(clauses, func(c queryplan.Clause) bool {
+		return c.IsExcluded || slices.ContainsFunc(c.Conjunctions, hasExclusion)
+	})
+}
+
+// findMatchesWithSections is FindMatches. It finds the matches without sections, and then the documents for which those change the result.
 func (l *Lookup) findMatchesWithSections(ctx context.Context, options Options, acceptsEach bool, ordinals *bitset.BitSet) error {
-	var complete bitset.BitSet
-	err := l.findNamespaceMatches(ctx, l.enterNamespace(analysis.CompleteNamespace, options), acceptsEach, &complete)
-	if options = l.enterNamespace(analysis.PlainNamespace, options); err != nil {
-		return err
-	} else if err := l.findNamespaceMatches(ctx, options, acceptsEach, ordinals); err != nil {
+	defer l.enterNamespace(analysis.PlainNamespace, Options{})
+	plainOptions, findChanged := options, l.findAddedMatches
+	if hasExclusion(l.query.Clauses) || hasExclusion(l.query.Words) {
+		plainOptions, findChanged = l.enterNamespace(analysis.PlainNamespace, options), l.findChangedMatches
+	}
+	if err := l.findNamespaceMatches(ctx, plainOptions, acceptsEach, ordinals); err != nil {
 		return err
 	}
-	complete.InPlaceSymmetricDifference(ordinals)
-	matches := documentSet(ordinals.Words())
-	for ordinal := range documentSet(complete.Words()).ListBits {
-		if l.sections.hasReadableSection(Ordinal(ordinal)) {
-			matches[ordinal/64] ^= 1 << (ordinal % 64)
-		}
+	var changed bitset.BitSet
+	err := findChanged(ctx, l.enterNamespace(analysis.CompleteNamespace, options), acceptsEach, ordinals, &changed)
+	ordinals.InPlaceSymmetricDifference(&changed)
+	return err
+}
+
+// findChangedMatches sets changed to the documents with readable sections on which the current pass disagrees with plainMatches.
+func (l *Lookup) findChangedMatches(ctx context.Context, options Options, acceptsEach bool, plainMatches, changed *bitset.BitSet) error {
+	if err := l.findNamespaceMatches(ctx, options, acceptsEach, changed); err != nil {
+		return err
 	}
-	return l.AddWork(positionCost * int(complete.Count()))
+	changed.InPlaceSymmetricDifference(plainMatches)
+	return l.sections.RetainReadable(changed)
+}
+
+// findAddedMatches is findChangedMatches for a query without exclusions. It reads positions only where all sections together add a match.
+func (l *Lookup) findAddedMatches(ctx context.Context, options Options, acceptsEach bool, plainMatches, added *bitset.BitSet) error {
+	s := l.sections
+	l.hidesSections = false
+	if err := l.findNamespaceMatches(ctx, rejectOrdinals(options, func(ordinal Ordinal) bool { return plainMatches.Test(uint(ordinal)) }), acceptsEach, added); err != nil {
+		return err
+	}
+	added.InPlaceDifference(plainMatches)
+	if err := s.RetainReadable(added); err != nil || !s.MayBePartial || added.None() {
+		return err
+	}
+	var verified bitset.BitSet
+	l.hidesSections, s.undecided = true, added
+	err := l.findNamespaceMatches(ctx, rejectOrdinals(options, func(ordinal Ordinal) bool { return !added.Test(uint(ordinal)) }), false, &verified)
+	s.undecided = nil
+	added.InPlaceIntersection(&verified)
+	return err
 }
 
 // removeHidden removes those of a document's increasing positions that are in an unreadable section.
@@ -182,7 +241,7 @@ func (l *Lookup) removeHidden(source *snapshot, number uint32, positions []uint3
 }
 
 func (s *sectionSearch) retainReadable(source *snapshot, number uint32, positions []uint32) []uint32 {
-	readable := s.GetReadable(source.ordinals[number])
+	readable := s.getReadable(source.ordinals[number])
 	if readable == document.AllSections {
 		return positions
 	}
@@ -190,19 +249,47 @@ func (s *sectionSearch) retainReadable(source *snapshot, number uint32, position
 	return s.layout.RetainSections(positions, readable)
 }
 
-// removePartial moves the documents of s.source with both readable and unreadable sections from documents to the result, which is valid until the next call.
-func (s *matcher) removePartial(documents documentSet) []uint32 {
+// prefetchSections loads what removeHidden reads of documents into the CPU cache.
+func (s *matcher) prefetchSections(documents []pendingDocument) {
+	sections, view := s.lookup.sections, s.lookup.view
+	sections.ordinals = sections.ordinals[:0]
+	for _, next := range documents {
+		sections.ordinals = append(sections.ordinals, view.segments[next.sourceIndex].ordinals[next.document])
+	}
+	if prefetch := s.filter.options.Prefetch; prefetch != nil {
+		prefetch(sections.ordinals)
+	}
+	for _, addToPrefetcher := range [...]func(*segment.Prefetcher, *segment.Segment, uint32){(*segment.Prefetcher).AddRecordOffset, (*segment.Prefetcher).AddRecord} {
+		for _, next := range documents {
+			addToPrefetcher(&s.reader.prefetcher, view.sources[next.sourceIndex], next.document)
+		}
+		s.reader.prefetcher.LoadAll()
+	}
+}
+
+// removePartial removes the documents of s.source with both readable and unreadable sections from documents, and passes them to visit in batches.
+func (s *matcher) removePartial(documents documentSet, visit func(partial []uint32)) error {
 	sections := s.lookup.sections
-	sections.documents = sections.documents[:0]
+	sections.pending = sections.pending[:0]
 	for number := range documents.ListBits {
-		if readable := sections.GetReadable(s.source.ordinals[number]); readable != 0 && readable != document.AllSections {
-			sections.documents = append(sections.documents, number)
+		if sections.undecided == nil || sections.undecided.Test(uint(s.source.ordinals[number])) {
+			sections.pending = append(sections.pending, pendingDocument{sourceIndex: s.sourceIndex, document: number})
 		}
 	}
-	for _, number := range sections.documents {
-		documents.RemoveBit(number)
+	for batch := range slices.Chunk(sections.pending, maxBatchSize) {
+		partial := make([]uint32, 0, maxBatchSize)
+		s.prefetchSections(batch)
+		for i, next := range batch {
+			if readable := sections.getReadable(sections.ordinals[i]); readable != 0 && readable != document.AllSections {
+				partial = append(partial, next.document)
+				documents.RemoveBit(next.document)
+			}
+		}
+		if visit(partial); s.lookup.AddWork(positionsPerSeek*len(batch)) != nil {
+			break
+		}
 	}
-	return sections.documents
+	return s.lookup.CheckpointError
 }
 
 // removeHiddenMatches removes those of documents, which all have a term, that have it only in unreadable sections.
@@ -210,13 +297,14 @@ func (s *matcher) removeHiddenMatches(documents documentSet, postings *segment.P
 	if !s.lookup.hidesSections {
 		return nil
 	}
-	partial := s.removePartial(documents)
-	s.reader.visitDocuments(s.source.segment, &postings.PositionList, partial, func(number uint32, positions []uint32) {
+	addIfReadable := func(number uint32, positions []uint32) {
 		if len(s.lookup.removeHidden(s.source, number, positions)) > 0 {
 			documents.AddBit(number)
 		}
+	}
+	return s.removePartial(documents, func(partial []uint32) {
+		s.reader.visitDocuments(s.source.segment, &postings.PositionList, partial, addIfReadable)
 	})
-	return s.lookup.AddWork(positionsPerSeek * len(partial))
 }
 
 // removeHiddenCompletions is removeHiddenMatches for the documents that have a completion of alternative, which is only a prefix.
@@ -224,12 +312,14 @@ func (s *matcher) removeHiddenCompletions(documents documentSet, alternative *qu
 	if !s.lookup.hidesSections {
 		return nil
 	}
-	partial := &s.lookup.sections.partial
-	partial.ResetEmpty(len(s.source.ordinals))
-	for _, number := range s.removePartial(documents) {
-		partial.AddBit(number)
-	}
-	return cmp.Or(s.visitCompleted(alternative, *partial, func(number, _ uint32) { documents.AddBit(number) }), s.lookup.CheckpointError)
+	all := &s.lookup.sections.partial
+	all.ResetEmpty(len(s.source.ordinals))
+	err := s.removePartial(documents, func(partial []uint32) {
+		for _, number := range partial {
+			all.AddBit(number)
+		}
+	})
+	return cmp.Or(err, s.visitCompleted(alternative, *all, func(number, _ uint32) { documents.AddBit(number) }))
 }
 
 // listNamespaces returns those in which l may find a word.

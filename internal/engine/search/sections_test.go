@@ -50,9 +50,16 @@ func (x *sectionedIndex) getReadable(ordinal Ordinal) document.SectionSet {
 	return x.readable[ordinal]
 }
 
+func (x *sectionedIndex) retainReadable(ordinals *bitset.BitSet) error {
+	for ordinal := range ordinals.Clone().EachSet() {
+		ordinals.SetTo(ordinal, x.readable[ordinal] != 0)
+	}
+	return nil
+}
+
 func (x *sectionedIndex) newLookup(query *parser.Query, mayBePartial bool) *Lookup {
 	lookup := x.index.GetView().NewLookup(query.Plan)
-	lookup.SetSections(Sections{GetReadable: x.getReadable, MayBePartial: mayBePartial})
+	lookup.SetSections(Sections{GetReadable: x.getReadable, RetainReadable: x.retainReadable, MayBePartial: mayBePartial, AreRare: len(query.Terms)%2 == 0})
 	return lookup
 }
 

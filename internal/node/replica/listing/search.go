@@ -72,16 +72,14 @@ func (s *Search) FindHits(ctx context.Context, options search.Options, answer *p
 		defer func() { answer.RejectionTimestamp = uint64(matcher.GetRejectionTimestamp()) }()
 	}
 	if isRanked && !s.Request.CountTotal && s.Filter == nil && s.Request.GroupBy == "" {
-		SetSections(s.Lookup, s.Documents, matcher)
+		SetSections(s.Lookup, s.Documents, matcher, nil)
 		return s.Lookup.Search(ctx, options)
 	}
 	l := matchListPool.Get().(*matchList)
 	l.Search, l.matcher = s, matcher
 	l.resetReader(s.Columns, s.Documents, s.Lookup.AddWork)
 	defer l.release()
-	if matcher.MayReadSections() {
-		setSectionReader(s.Lookup, s.Documents, l.newSectionReader())
-	}
+	SetSections(s.Lookup, s.Documents, matcher, l.retainReadableSections)
 	if s.Request.GroupBy != "" {
 		options.GetGroup = l.newGroupReader()
 	}

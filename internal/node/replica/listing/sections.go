@@ -11,53 +11,28 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
 
-// SetSections lets lookup match the sections of documents that the subject of matcher may read.
-func SetSections(lookup *search.Lookup, documents *catalog.View, matcher *catalog.Matcher) {
+// From one document with sections in documentsPerSectioned, their pass finds the better threshold.
+const documentsPerSectioned = 3
+
+// SetSections lets lookup match the sections of documents that the subject of matcher may read. retainReadable may be nil, and is that of search.Sections.
+func SetSections(lookup *search.Lookup, documents *catalog.View, matcher *catalog.Matcher, retainReadable func(*bitset.BitSet) error) {
 	if matcher.MayReadSections() {
-		setSectionReader(lookup, documents, func(ordinal search.Ordinal) document.SectionSet {
-			return matcher.GetReadableSections(catalog.Ordinal(ordinal))
+		lookup.SetSections(search.Sections{
+			GetReadable: func(ordinal search.Ordinal) document.SectionSet {
+				return matcher.GetReadableSections(catalog.Ordinal(ordinal))
+			},
+			RetainReadable: retainReadable,
+			MayBePartial:   bits.OnesCount32(uint32(documents.PresentSections)) > 1 && !fault.IsInjected(fault.MatchUnreadableSections),
+			AreRare:        documents.SectionedCount*documentsPerSectioned < documents.Size.DocumentCount,
 		})
 	}
 }
 
-func setSectionReader(lookup *search.Lookup, documents *catalog.View, getReadable func(search.Ordinal) document.SectionSet) {
-	mayBePartial := bits.OnesCount32(uint32(documents.PresentSections)) > 1 && !fault.IsInjected(fault.MatchUnreadableSections)
-	lookup.SetSections(search.Sections{GetReadable: getReadable, MayBePartial: mayBePartial})
-}
-
-// newSectionReader returns search.Sections.GetReadable. That reads the whole column once single documents have cost as much, as they do for a total.
-func (l *matchList) newSectionReader() func(search.Ordinal) document.SectionSet {
-	const cellsPerCheckedDocument = 32
-	remainingCount := minCachedDocuments + int(l.Documents.GetOrdinalCount())/cellsPerCheckedDocument
-	var complete, partial *bitset.BitSet
-	return func(ordinal search.Ordinal) document.SectionSet {
-		if remainingCount--; remainingCount == 0 {
-			complete, partial = l.classifyBySections()
-		}
-		if remainingCount > 0 || partial.Test(uint(ordinal)) {
-			return l.matcher.GetReadableSections(catalog.Ordinal(ordinal))
-		} else if complete.Test(uint(ordinal)) {
-			return document.AllSections
-		}
-		return 0
-	}
-}
-
-// classifyBySections returns the documents in which the subject may read all sections, and those in which it may read some. It sets l.err.
-func (l *matchList) classifyBySections() (complete, partial *bitset.BitSet) {
-	classify := func(ordinal catalog.Ordinal) uint32 {
-		if readable := l.matcher.GetReadableSections(ordinal); readable == 0 || readable == document.AllSections {
-			return getVerdict(readable != 0)
-		}
-		return undecidedVerdict
-	}
-	ordinalCount := uint(l.Documents.GetOrdinalCount())
-	all, complete, partial := bitset.New(ordinalCount).SetAll(), bitset.New(ordinalCount), bitset.New(ordinalCount)
+// retainReadableSections is search.Sections.RetainReadable. It decides once for all documents with equal lists.
+func (l *matchList) retainReadableSections(documents *bitset.BitSet) error {
 	l.table.reset(maxMemoCount)
-	for block := range l.readColumn(column{columnKey{kind: sectionRulesColumn}, l.Documents.HashSectionRules}, all) {
-		undecided := l.applyVerdicts(&block, classify)
-		copy(complete.Words()[block.first/64:], block.words)
-		copy(partial.Words()[block.first/64:], undecided[:len(block.words)])
+	for block := range l.readColumn(column{columnKey{kind: sectionRulesColumn}, l.Documents.HashSectionRules}, documents) {
+		l.applyVerdicts(&block, func(ordinal catalog.Ordinal) uint32 { return getVerdict(l.matcher.GetReadableSections(ordinal) != 0) })
 	}
-	return complete, partial
+	return l.err
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bits-and-blooms/bitset"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/document"
@@ -95,12 +96,11 @@ func TestColumnOfSectionsEqualsTheCatalog(t *testing.T) {
 		view := m.catalog.GetView(orgName)
 		l := &matchList{Search: &Search{Documents: view}, matcher: view.NewMatcher(view.NewSubject(&pb.Principals{Names: []string{"user:u1", "group:g1", "group:g2"}}), nil)}
 		l.resetReader(m.columns, view, func(int) error { return nil })
-		getReadable, counts := l.newSectionReader(), map[document.SectionSet]int{}
+		retained := bitset.New(uint(view.GetOrdinalCount())).SetAll()
+		require.NoError(t, l.retainReadableSections(retained))
 		for ordinal := range view.GetOrdinalCount() {
-			expected := l.matcher.GetReadableSections(ordinal)
-			require.Equal(t, expected, getReadable(search.Ordinal(ordinal)))
-			counts[expected]++
+			require.Equal(t, l.matcher.GetReadableSections(ordinal) != 0, retained.Test(uint(ordinal)))
 		}
-		require.Len(t, counts, 4)
+		require.True(t, retained.Any() && !retained.All())
 	}
 }

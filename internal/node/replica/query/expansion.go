@@ -41,7 +41,7 @@ func (v *view) setRecencySource(lookup *search.Lookup, query *parser.Query) {
 // newCandidateCounter counts the current texts that subject may read. The request's filter has no effect on corrections.
 func (w *worker) newCandidateCounter(v *view, lookup *search.Lookup, subject *catalog.Subject) typo.CountFunc {
 	matcher := v.Catalog.NewMatcher(subject, nil)
-	listing.SetSections(lookup, v.Catalog, matcher)
+	listing.SetSections(lookup, v.Catalog, matcher, nil)
 	options := search.Options{Grants: matcher, Accept: func(ordinal search.Ordinal, textTimestamp uint64) bool {
 		return matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(textTimestamp))
 	}}
