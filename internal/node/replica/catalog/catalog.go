@@ -63,26 +63,6 @@ func LoadAndVisit(reader store.Reader, partition *pb.StoredPartition, visit func
 	return c, reader.ScanTextHints(keys, c.NewTextHintSetter())
 }
 
-// loadDocuments builds each index of ordinals once, at its final size. Growing it would read the documents at random.
-func (c *Catalog) loadDocuments(reader store.Reader, keys keyspace.Range, visit func(store.Document)) error {
-	var org *Org
-	err := reader.ScanDocumentsInPlace(keys, func(document store.Document) error {
-		if org == nil || org.Name != document.Org {
-			org = c.getOrCreateOrg(document.Org)
-			org.isLoading = true
-		}
-		org.setDocument(store.Update{Document: document, Timestamp: document.GetLastTimestamp()})
-		visit(document)
-		return nil
-	})
-	for _, org := range c.orgs {
-		org.isLoading = false
-		org.rebuildOrdinalsLocked()
-		c.size.Add(org.size)
-	}
-	return err
-}
-
 // GetOrg returns nil if the partition holds no register and no erasure of the organization.
 func (c *Catalog) GetOrg(name string) *Org {
 	c.mutex.RLock()

@@ -22,7 +22,7 @@ func (o *Org) hashGroup(principal []byte) uint32 {
 
 // updateGroupFilterLocked replaces the groups of one document. The principals of both payloads must be acquired.
 func (o *Org) updateGroupFilterLocked(previous, next payload) {
-	if !bytes.Equal(previous.getACLBytes(), next.getACLBytes()) {
+	if !o.isLoading && !bytes.Equal(previous.getACLBytes(), next.getACLBytes()) {
 		o.countGroupsLocked(next, 1)
 		o.countGroupsLocked(previous, -1)
 	}
@@ -31,24 +31,50 @@ func (o *Org) updateGroupFilterLocked(previous, next payload) {
 func (o *Org) countGroupsLocked(encoded payload, addedCount int32) {
 	for list, isDeny := range encoded.listLists {
 		for id := range list.listIDs {
-			_, name := o.principals.names.getSlot(uint32(id))
-			if !bytes.HasPrefix(name, []byte(groupPrefix)) {
-				continue
-			}
-			if o.groupCounts == nil {
-				o.groupCounts = map[uint32]int32{}
-			}
-			element := o.hashGroup(name)
-			if isDeny {
-				element += denyOffset
-			}
-			if o.groupCounts[element] += addedCount; o.groupCounts[element] > 0 {
-				o.groupFilter.Add(element)
-			} else {
-				o.groupFilter.Remove(element)
-				delete(o.groupCounts, element)
+			o.countGroupLocked(id, isDeny, addedCount)
+		}
+	}
+}
+
+// countGroupLocked ignores a principal that is no group.
+func (o *Org) countGroupLocked(id principalID, isDeny bool, addedCount int32) {
+	_, name := o.principals.names.getSlot(uint32(id))
+	if !bytes.HasPrefix(name, []byte(groupPrefix)) {
+		return
+	}
+	if o.groupCounts == nil {
+		o.groupCounts = map[uint32]int32{}
+	}
+	element := o.hashGroup(name)
+	if isDeny {
+		element += denyOffset
+	}
+	if o.groupCounts[element] += addedCount; o.groupCounts[element] > 0 {
+		o.groupFilter.Add(element)
+	} else {
+		o.groupFilter.Remove(element)
+		delete(o.groupCounts, element)
+	}
+}
+
+// loadGroupFilterLocked counts all documents of a load, and reads each principal's name once.
+func (o *Org) loadGroupFilterLocked() {
+	counts := make([]struct{ allow, deny int32 }, o.principals.names.length)
+	for ordinal := range o.documents.length {
+		_, encoded := o.documents.getSlot(ordinal)
+		for list, isDeny := range payload(encoded).listLists {
+			for id := range list.listIDs {
+				if isDeny {
+					counts[id].deny++
+				} else {
+					counts[id].allow++
+				}
 			}
 		}
+	}
+	for id, count := range counts {
+		o.countGroupLocked(principalID(id), false, count.allow)
+		o.countGroupLocked(principalID(id), true, count.deny)
 	}
 }
 

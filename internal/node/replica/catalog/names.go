@@ -22,6 +22,8 @@ type principalNames struct {
 	buckets         table[struct{}]
 	referenceCounts []uint32
 	freeIDs         []principalID
+	// loading replaces buckets during a load, and is otherwise nil.
+	loading *nameLoader
 }
 
 // nameView is a snapshot of principalNames.
@@ -32,7 +34,7 @@ func (p *principalNames) takeSnapshot() nameView {
 }
 
 func (p *principalNames) clone() principalNames {
-	return principalNames{p.names.clone(), p.buckets.clone(), slices.Clone(p.referenceCounts), slices.Clone(p.freeIDs)}
+	return principalNames{p.names.clone(), p.buckets.clone(), slices.Clone(p.referenceCounts), slices.Clone(p.freeIDs), nil}
 }
 
 func (v *nameView) getName(id principalID) []byte {
@@ -86,8 +88,11 @@ func (v *nameView) prefetchNames(names []string) {
 
 // acquireName returns the ID of name, and adds a reference to it.
 func (p *principalNames) acquireName(name string) principalID {
-	id, found := (&nameView{p.names.tableView, p.buckets.tableView}).findID(name)
-	if !found {
+	var id principalID
+	var found bool
+	if p.loading != nil {
+		id = p.loadName(name)
+	} else if id, found = (&nameView{p.names.tableView, p.buckets.tableView}).findID(name); !found {
 		id = p.addName(name)
 	}
 	p.addReference(id)
