@@ -39,6 +39,7 @@ are those of the commit and machine that an entry describes.
 | [Majority gate](majority-gate.md) | How does a cutover proceed without a slow replica? |
 | [One pacer](one-pacer.md) | When does slowing background work down help serving? |
 | [Copies in a build](build-copies.md) | When is a unit indexed twice, and how do a dozen readers get it? |
+| [Cold starts](cold-starts.md) | What was cold in the first seconds of traffic, and what only seemed to be? |
 | [Warm generations](warm-generations.md) | How does a switch find its generation warm? |
 | [Stalled writeback](stalled-writeback.md) | Why were cores idle in builds with slow syncs? |
 

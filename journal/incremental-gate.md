@@ -48,5 +48,42 @@ would still see damage in place, but would save only the first part, so it was n
 Loading a catalog reads every row, and now summarizes them too. With 3 million short documents on one node and 4 shared cores, the first gate after a restart took 0.62 and 0.75 s in place of 2.8 and 3.0.
 The restart's CPU time did not change beyond its noise of 14 to 18 s.
 
-**The restart itself still scans the store,** at 5 to 6 µs a document. Of a profile with one full gate, encoding catalog entries was 31%, half of it cache misses on principals' names; attaching segments 20%; and the store's iterator 17%.
-A stored image of the catalog would remove those, but was not built. It needs a rule for each change without a position, as the summary does not, since a wrong summary costs a scan and a wrong catalog leaks documents. An erasure must also reach the image.
+## Nothing is read whole
+
+[At full size](full-size-witnesses.md), the gate and the cutover took 5.0 s at the full load, and the second cutover 8.1 s. A node's audits needed about one CPU-second, but they sleep while requests wait, so a busy node took up to 7 s.
+Before a second cutover, the store's summary was also 30 s old, since a generation that had passed a gate no longer counted as a candidate.
+
+| Part | Now | Rejected |
+| --- | --- | --- |
+| Catalog | A digester keeps the previous view, and compares the pages that the next one does not share. It counts the uses of each principal itself, so a name that changes under an unchanged ACL forces a full pass. | A digest in each page misses that name. One that apply updates would trust the code that it checks. |
+| Generations | A sum for each segment, less the documents deleted since. It must equal the catalog's, corrected by the changes after the record. | A comparison of the written documents alone would miss what a merge loses. |
+| Memberships | They have buckets like documents. | A snapshot in place of buckets delays erasures. |
+| Buckets | 32 rows each, in a copy-on-write B-tree, with sums for each organization | The slice was copied whole for each update. |
+
+All three follow the log every 0.5 s while a gate is likely, which now includes the time after a rollback. So a retained view is that old at most, which answers the objection to pinned views above.
+That costs 21 µs a write, or about 0.02 cores at the full load (an extrapolation). Any difference still leads to a full comparison, which alone can fail the gate.
+The gate no longer sees bytes of the catalog or of a segment's table that are damaged in place after the last full pass. The periodic audit does.
+
+| `generation verify` with 4 million short documents on one node of 4 shared cores, three alternating runs | Before | After |
+| --- | --- | --- |
+| The first, right after a restart | 1.35; 1.14; 0.97 s | 1.15; 0.98; 1.20 s |
+| The next | 642; 666; 535 ms | **26; 27; 24 ms** |
+
+The first gate after a restart reads the catalog and the tables, unless the background pass has ended. With 27 million documents on 8 cores that would be 2 to 4 s (an extrapolation).
+With 750,000 documents under 900 queries and 420 writes a second, the gate and the cutover took 22 ms, and the second cutover 18.
+
+## The restart
+
+**A restart still scans the store.** A third of its CPU time was cache misses on principals' names. The load now finds them in a temporary hash table, and builds their index and the group filter at its end.
+For the 4 million documents above, three alternating runs took 19.0, 19.8 and 16.7 CPU-seconds before, and 15.0, 13.4 and 13.5 after. That is about 12 s for 27 million on 8 cores with a warm page cache (an extrapolation), against an aim of 10.
+
+| Part of the rest | Share |
+| --- | --- |
+| Pebble's iterators and the rows' decoding | 30% |
+| Names and the group filter | 20% |
+| Attributes, slots and the rest of an entry | 23% |
+| Attaching segments | 11% |
+| Grant lists and the summary | 7% |
+
+A stored image of the catalog would leave about a third of that, but was not built. It needs a rule for each change without a position, since a wrong summary costs a scan and a wrong catalog leaks documents.
+An erasure must reach it, and a full node would rewrite about 3 GB under traffic to keep it recent. As a derived file it needs no cluster version, so it can be added later.

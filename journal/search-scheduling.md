@@ -46,3 +46,22 @@ Its slowest 1% waited 12, 32 and 110 ms for a slot, and most of the rest of thei
 
 A node's threads also waited 3.6 to 3.9 s a second in the kernel's run queue, beside an idle core and 1.2 cores of idle-priority workers. My inference is that those workers make the kernel stop looking for a free core, so a woken thread
 waits for the end of a search's time slice. A shorter slice for the node and the router, by `sched_setattr`, is untried, and so is a run on those machines without the spare processors.
+
+## Long queries are the p99
+
+[At full size](full-size-witnesses.md), the slowest 1% of the largest organization's queries waited 50 ms for a slot in a build, and ran for 43. They are paragraphs, which yielded for up to four times their work, while short queries had time to spare.
+
+A throwaway simulation compared policies on 8 nodes of 8 slots. Each query visits all of them. One in 50 takes about 30 ms and the others 1.3, arrivals stall for 10 ms in every 160, and the network adds 30 ms on average.
+
+| Simulated p99; p50 in ms, by the slots' utilization | 75% | 85% | 95% | 115% |
+| --- | --- | --- | --- | --- |
+| Yield for four times the work | 110; 36 | 126; 38 | 164; 38 | 2% are late; 46 |
+| **Yield for as long as the work** | 107; 37 | 119; 40 | 144; 42 | 2%; 56 |
+| And start in order, unless a short query has waited 10 ms | 106; 38 | 115; 42 | 131; 46 | 2%; 66 |
+| In order of arrival | 105; 39 | 116; 47 | 130; 58 | 97%; 532 |
+
+The second row is built for long queries only, and only for their first 100 ms. Without that limit, an overload delayed short queries beyond the 25 ms of `TestOverloadRefusesOnlyLongQueries`; the third row delays them more still.
+On the fake clock at 90%, the median long query then took 55 ms in place of 72, and the short ones' p99 17 in place of 8. **It has not been measured on real processes.**
+
+Fewer slots would give the links' readers a core sooner, but the run's samples leave little to gain. Outside a build, a plain round trip took 4.1 ms from a node with 1 to 2 s of searches a second, and 6.0 from one with 6 to 7.
+The p99 was 24 and 30 ms. Garbage collection and Pebble's compactions were each about 1% of a node's CPU time.
