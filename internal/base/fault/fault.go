@@ -60,6 +60,12 @@ const (
 // StallSplits ends every split before the map has it, as the death of the controller would.
 const StallSplits Bug = "stall-splits"
 
+// StallDivisions keeps a split from dividing the catalog, so that writes go to the store alone.
+const StallDivisions Bug = "stall-divisions"
+
+// DropSplitWrites keeps those writes from reaching the catalog.
+const DropSplitWrites Bug = "drop-split-writes"
+
 // RefuseEdits makes a router refuse its classes of puts and bulk requests, as if they were full.
 const RefuseEdits Bug = "refuse-edits"
 

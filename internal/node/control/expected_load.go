@@ -5,9 +5,9 @@ package control
 const (
 	// A search costs as much by itself as searching fixedSearchWeight MiB adds to it.
 	fixedSearchWeight = 6 << 10
-	// A partition gets a copyset of readers ahead of the load if it alone would give each voter maxLoadRatio times the searches of the
-	// mean node. It keeps them down to readerKeepingFactor of that.
-	readerKeepingFactor = 0.8
+	// A partition gets a copyset of readers ahead of the load if it alone would give each voter maxExpectedLoadRatio times the searches of the
+	// mean node. That is under maxLoadRatio, since a copy costs more in a surge. It keeps them down to readerKeepingFactor of that.
+	maxExpectedLoadRatio, readerKeepingFactor = 1.4, 0.8
 	// Those readers add at most 1/readerDataDivisor to the data of the cluster.
 	readerDataDivisor = 6
 	// A partition is expected to have at most maxLoadShareFactor times its measured share of the cluster's reads.
@@ -54,7 +54,7 @@ func (p *planner) assignExpectedReaders() {
 		totalWeight, totalLoad = totalWeight+group.weight, totalLoad+group.weight+group.searchWeight
 	}
 	nodeCount := countStayingNodes(p.next)
-	for maxRatio := maxLoadRatio; ; maxRatio *= 1.05 {
+	for maxRatio := maxExpectedLoadRatio; ; maxRatio *= 1.05 {
 		readerWeight := 0
 		for _, group := range p.groups {
 			if !group.isCostlyToSearch() {

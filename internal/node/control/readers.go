@@ -18,7 +18,7 @@ const (
 	// more in copies and builds than it saves. During a build, which it would lengthen, that is buildLoadFactor times as much.
 	hotReadsPerCoreSecond, buildLoadFactor = 1200, 2.5
 	// Hot nodes that are maxLoadRatio times as busy as the others get a reader for a partition that causes minLoadShare of that.
-	maxLoadRatio, minLoadShare = 1.4, 0.2
+	maxLoadRatio, minLoadShare = 1.6, 0.2
 	// A reader goes to a node with up to readerLoadRatio times the load of another if that fills a copyset, and as much again for another zone.
 	readerLoadRatio = 1.2
 	// maxReaderMoveCount new readers at once use what the voters can send. With more, each would only arrive later.

@@ -39,10 +39,11 @@ func (r *replica) Apply(entries []changelog.Entry) ([]any, error) {
 	for i, entry := range entries {
 		result, err := r.applyEntry(&entries[i])
 		if result != nil && result.divideState != nil {
-			go result.divideState()
-			result.divideState = nil
 			// The child's group must not exist, and its keys have no other owner, before the split is durable.
-			if err = cmp.Or(err, r.registry.store.Sync()); err == nil {
+			// Dividing the catalog follows, since it would compete with the flush that writes wait for.
+			err = cmp.Or(err, r.registry.store.Sync())
+			go result.divideState()
+			if result.divideState = nil; err == nil {
 				_, unlock := lockForLog(r, nil)
 				r.publishRange()
 				unlock()

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog"
@@ -74,6 +75,9 @@ func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Spli
 		}, hasErasedOrg(previous.catalog, keys.First.OrgHash))
 	}
 	return &applyResult{state: &next, divideState: func() {
+		for fault.IsInjected(fault.StallDivisions) {
+			time.Sleep(verifyPollInterval)
+		}
 		var tasks errgroup.Group
 		var err error
 		divided, childState := next, &state{}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
@@ -79,6 +80,9 @@ func finishSplit(r *replica, divided *state) {
 	defer pending.mutex.Unlock()
 	next := *r.state.Load()
 	next.catalog, next.indexes, next.generations, next.splitTime = divided.catalog, divided.indexes, divided.generations, time.Now()
+	if fault.IsInjected(fault.DropSplitWrites) {
+		pending.updates = nil
+	}
 	changedTexts := applyUpdates(next.catalog, pending.updates)
 	for _, g := range next.indexes {
 		g.NotifyChanges(changedTexts, next.clock)

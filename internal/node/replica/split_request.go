@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -9,9 +10,15 @@ import (
 	"github.com/genswitch/genswitch/internal/node/changelog"
 )
 
+// Writes wait while the record of a split flushes the store, so most of that data is flushed before, for at most splitFlushTimeout.
+const splitFlushTimeout = time.Second
+
 // SplitPartition implements pb.DataServer.
 func (s *Service) SplitPartition(ctx context.Context, request *pb.SplitPartitionRequest) (*pb.SplitList, error) {
 	return serveRequest(s.host, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.SplitList, error) {
+		flushCtx, cancel := context.WithTimeout(ctx, splitFlushTimeout)
+		defer cancel()
+		_ = r.registry.store.FlushUnlessCanceled(flushCtx) // Applying the record flushes the rest, and reports a failure.
 		isDetached := request.IsRecovery && group.IsDetached()
 		// The barrier keeps a replica that is behind from judging the range.
 		if err := group.WaitForReadBarrier(ctx); err != nil && !isDetached {

@@ -245,6 +245,32 @@ func searchAfterRevocation(s *defectScript) error {
 	return runInOrder(s.newWriteStep(s.document.NewACL("everyone")), search, s.injectBugs, s.newWriteStep(s.document.NewACL()), search)
 }
 
+// revokeDuringSplit revokes documents on both sides of a split before the catalog is divided.
+func revokeDuringSplit(s *defectScript) error {
+	const documentCount = 8
+	runOnDocuments := func(newStep func() func() error) func() error {
+		return func() (err error) {
+			for offset := 0; offset < documentCount && err == nil; offset++ {
+				s.document = s.workload.SelectDocument(unsplitOrg, offset)
+				err = newStep()()
+			}
+			return err
+		}
+	}
+	setACLs := func(allow ...string) func() error {
+		return runOnDocuments(func() func() error { return s.newWriteStep(s.document.NewACL(allow...)) })
+	}
+	search := runOnDocuments(func() func() error { return s.newSearchStep(func(search *history.Search) { search.User = "visitor" }) })
+	split := func() error {
+		_, err := s.api.SplitOrg(s.ctx, s.workload.GetSource().GetOrgs()[unsplitOrg].Name, 2)
+		return err
+	}
+	stall := editPlans(s.cluster.Nodes, func(plan *fault.Plan) { plan.Bugs = append(plan.Bugs, fault.StallDivisions) })
+	return runInOrder(setACLs("everyone"), search, s.injectBugs, func() error {
+		return s.runWithOverlay(stall, func() error { return runInOrder(split, setACLs()) })
+	}, search)
+}
+
 // searchSeveralDocuments reaches at least one that fault.OmitDocuments omits.
 func (s *defectScript) searchSeveralDocuments() (err error) {
 	const documentCount = 32

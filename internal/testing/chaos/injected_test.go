@@ -40,6 +40,7 @@ var injectedDefects = []injectedDefect{
 	{[]fault.Bug{fault.AcknowledgeRouteEarly}, searchAfterCutover, []history.Rule{history.RuleNoEarlierRoute}},
 	{[]fault.Bug{fault.IgnoreCatalogACLs}, searchAfterRevocation, []history.Rule{history.RuleNoLeak}},
 	{[]fault.Bug{fault.SkipGate, fault.OmitDocuments}, searchAllAfterCutover, []history.Rule{history.RuleGate}},
+	{[]fault.Bug{fault.DropSplitWrites}, revokeDuringSplit, []history.Rule{history.RuleNoLeak}},
 	{[]fault.Bug{fault.SkipSelfAudit}, searchReplicaThatMissedTheGate, []history.Rule{history.RuleGate}},
 	{[]fault.Bug{fault.IgnoreAwaitedMembers}, searchSkippedReplica, []history.Rule{history.RuleNoOlderVersion}},
 	{[]fault.Bug{fault.IgnoreWitnessBounds}, searchSkippedReplica, []history.Rule{history.RuleNoOlderVersion}},
