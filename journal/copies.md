@@ -41,6 +41,9 @@ A typical one spent 4 to 5 s a GB on the transfer, 1.4 on its restore, and the r
 On 100 machines, the median was 7.8 s a GB for 349 moves (4.8 and 20), and 9.3 for 39 readers under traffic (6.8 and 13).
 Three nodes under the full load fed ten readers at 160 MB/s each, at a query p99 of 41 to 58 ms.
 
+In that run, a replica of 5 GB was staged in 11 s without traffic. Under the full load, each of three at once took 30 to 40 s, which is the 128 MiB/s of each source's network budget.
+Their restores took 8 to 12 s more, of which three quarters load the catalog on one core. So 5 s a GB under traffic needs a higher budget and a parallel load. Neither was tried.
+
 ## What the first run on 24 machines found
 
 - **A new reader was cold.** Its files had been verified, closed and dropped from the page cache. It then got its share of a hot partition at once, read 180 MB/s, and stalled its node for 3 s: the cluster's p99 rose to 750 ms.

@@ -43,6 +43,7 @@ Putting a small split organization on one copyset saves calls, but it is what ma
 | A partition with 1.4 times a mean node's searches on each voter gets three readers, in one copyset, when the load has ended | With one or two, their nodes gave up single replicas: 24 nodes had 3.1 to 3.6 peers in place of 2, and settled in 45 to 70 s. |
 | Readers count as data | Their nodes have no more to build than the others. They still add 12% to the bytes that a build copies. |
 | The measured share of the traffic can only lower the expectation | A large organization that nobody searches loses its readers. A small busy one gets them by [the measured load](readers.md), as before. |
+| A reader for a measured load needs 1.6 times the other nodes' searches, in place of 1.4 | The expected layout leaves the busiest nodes 1.3 times the mean, and waits for a core inflate that. 1.6 is about 1.3 times the CPU use. Not measured. |
 | A partition's moves to another copyset are judged together | Peers of a node fell from 4.9 to 2.9, and the busiest node from 1.56 to 1.16, with a better choice of the readers' nodes. |
 | The busiest nodes may exchange two partitions | Of 24 runs of `TestSearchesAndLeadersOfLargeOrganizationsSpreadOut`, 12 ended over 1.2 times the mean without exchanges, and one with them. That one had a partition of two split organizations, of which only the first was counted. |
 

@@ -94,3 +94,13 @@ and then the parent's removals 0.16 s beside 0.14 s for the child's segments. Th
 | Both sides are built ahead of the record, and follow the log until it | Exact, but it needs a second set of indexes in the parent's directory. |
 
 In `BenchmarkSplit`, with 500,000 documents, writes now wait 21 to 36 ms for the store's flush. Searches wait 264 to 377 ms, as both did before.
+
+That flush wrote whatever the node's memtable held, and failed `split_pauses_revocations` once: 45 ms against a baseline of 2. The leader now flushes before it appends the record, and the division starts after the flush in apply.
+These are the slowest revocations of that script, in ms, on three cores of a busy machine:
+
+| Before | With the earlier flush | And the later division |
+| --- | --- | --- |
+| 38, 57 | 19, 10, 16, 3, **210**, 26 | 7, 7, 11, **42** |
+
+The bold runs overlapped a compilation. Followers still flush everything in apply, so the child's first election waits for that on one of them.
+The injected defect `drop-split-writes` shows that the checker notices if the writes during a division never reach the catalog.
