@@ -79,6 +79,7 @@ func (s *chunkScanner) searchChunks() error {
 		}
 	}
 	s.sortLists()
+	s.recordUnmappedScan(s.plausible)
 	table := s.loadChunkTable()
 	defer s.release()
 	s.runs = listRuns(s.runs[:0], s.source.segment, table, s.plausible)
@@ -270,14 +271,10 @@ func (s *chunkScanner) sumLists(lists []*termList) error {
 		}
 	}
 	defer r.finishRequests()
-	mappedCount := 0
 	for requests := r.prefetchLists(); len(requests) > 0; {
 		index := requests[0].index
 		for r.positions = r.positions[:0]; len(requests) > 0 && requests[0].index == index && len(r.positions) < maxJoinedPositions; requests = requests[1:] {
 			r.positions = requests[0].list.AppendRange(r.positions, requests[0].start, requests[0].end)
-		}
-		if s.source.segment.NeedsChunkMap(lists[index].Postings) {
-			mappedCount += len(r.positions)
 		}
 		weight := s.getWeight(lists[index])
 		for part := range slices.Chunk(r.positions, 2*maxJoinedPositions) {
@@ -287,9 +284,6 @@ func (s *chunkScanner) sumLists(lists []*termList) error {
 			}
 		}
 		s.lookup.Work += positionsPerSeek
-	}
-	if mappedCount > 0 {
-		s.source.unmappedReadCount.Add(int64(mappedCount))
 	}
 	return nil
 }

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A segment gets impact maps once searches have decoded one in positionsPerMappedRead of its positions from the lists that those
-	// replace. That costs about half as much as the derivation, which no search waits for.
-	positionsPerMappedRead = 2
+	// A segment gets impact maps once searches would have read scansPerDerivation whole ones. About 250 paragraphs do that, and
+	// lose half as much time as the derivation takes.
+	scansPerDerivation = 1024
 	// A segment with fewer positions is soon merged, or has short lists.
 	minMappedPositions = 1 << 18
 )
@@ -20,7 +20,8 @@ const (
 // mapState is the part of a membership that concerns its impact maps.
 type mapState struct {
 	maps atomic.Pointer[segment.ImpactMaps]
-	// unmappedReadCount is the positions that maps would have spared since they were last refused or evicted. A merge inherits it.
+	// unmappedReadCount is the pairs of a term and a document for which searches have lacked maps,
+	// since they were last refused or evicted. A merge inherits it.
 	unmappedReadCount atomic.Int64
 	// These are values of impactMapCache.refusalCount: at the last use of maps, and after the last refusal to derive them.
 	lastUse, lastRefusal atomic.Uint64
@@ -67,9 +68,23 @@ func (s *planner) findImpactMaps() *segment.ImpactMaps {
 	return maps
 }
 
+// recordUnmappedScan accounts for a search of s.lists in documents of s.source.
+func (s *planner) recordUnmappedScan(documents documentSet) {
+	if s.source.maps.Load() != nil {
+		return
+	}
+	listCount := 0
+	for _, list := range s.lists {
+		if s.source.segment.NeedsChunkMap(list.Postings) {
+			listCount++
+		}
+	}
+	s.source.unmappedReadCount.Add(int64(listCount * documents.CountBits()))
+}
+
 func (v *View) isMappingDue(s snapshot) bool {
-	positionCount, scorer := int64(s.segment.GetPositionCount()), v.lookups.scorer.Load()
-	return positionCount >= minMappedPositions && s.unmappedReadCount.Load()*positionsPerMappedRead >= positionCount && s.maps.Load() == nil &&
+	scorer := v.lookups.scorer.Load()
+	return s.segment.GetPositionCount() >= minMappedPositions && s.unmappedReadCount.Load() >= scansPerDerivation*int64(s.documentCount) && s.maps.Load() == nil &&
 		!s.isMerging.Load() && !s.isDetached.Load() && scorer != nil && s.segment.HasImpactsOf(scorer)
 }
 
