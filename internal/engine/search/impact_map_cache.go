@@ -85,7 +85,23 @@ func (s *planner) recordUnmappedScan(documents documentSet) {
 func (v *View) isMappingDue(s snapshot) bool {
 	scorer := v.lookups.scorer.Load()
 	return s.segment.GetPositionCount() >= minMappedPositions && s.unmappedReadCount.Load() >= scansPerDerivation*int64(s.documentCount) && s.maps.Load() == nil &&
-		!s.isMerging.Load() && !s.isDetached.Load() && scorer != nil && s.segment.HasImpactsOf(scorer)
+		!s.isMerging.Load() && !s.isDetached.Load() && (scorer == nil || s.segment.HasImpactsOf(scorer))
+}
+
+// InheritMapDemand makes the maps of all segments due, once for the index of v, if most documents have maps in searched, which is
+// a view of the same organization in another generation. A cutover then finds them.
+func (v *View) InheritMapDemand(searched *View) {
+	mappedCount := uint64(0)
+	for _, s := range searched.segments {
+		if s.maps.Load() != nil {
+			mappedCount += uint64(s.documentCount)
+		}
+	}
+	if 2*mappedCount > searched.counts.Documents && !v.lookups.hasInheritedDemand.Swap(true) {
+		for _, s := range v.segments {
+			s.unmappedReadCount.Add(scansPerDerivation * int64(s.documentCount))
+		}
+	}
 }
 
 // ClaimDerivation reports whether DeriveImpactMaps has any work, to one caller until that has returned.

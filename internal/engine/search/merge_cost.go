@@ -27,7 +27,8 @@ const (
 // lookupCounter counts the terms that queries have looked up in the views of an index.
 type lookupCounter struct {
 	count, checkedCount atomic.Uint64
-	isDerivationClaimed atomic.Bool
+	// These are for ClaimDerivation and InheritMapDemand.
+	isDerivationClaimed, hasInheritedDemand atomic.Bool
 	// scorer is that of the last ranked search, or nil. Merges compute their impacts for it.
 	scorer atomic.Pointer[analysis.ScorerConfig]
 }
@@ -40,8 +41,8 @@ func (v *View) ClaimMergeCheck() bool {
 
 // LimitMergeMemory keeps the merges that only make queries cheaper within about byteCount of memory.
 func (x *Index) LimitMergeMemory(byteCount int64) {
-	// A merge holds its inputs, its growing buffers and its output.
-	const memoryPerInputByte = 4
+	// A merge holds its inputs, its output, and the positions of the most frequent term.
+	const memoryPerInputByte = 3
 	x.maxMergeBytes = int(min(byteCount/memoryPerInputByte, maxMergeBytes))
 }
 

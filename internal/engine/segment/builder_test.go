@@ -186,3 +186,15 @@ func TestPackedArrayRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeMergeEqualsBuild(t *testing.T) {
+	builder, documents := NewBuilder(mustParseScheme(t, "window")), generateDocuments(1, 3000, 60)
+	input := MergeInput{Segment: buildSegment(builder, documents)}
+	inputs := slices.Repeat([]MergeInput{input}, minLentOutputBytes/input.Segment.GetSize()+1)
+	expected := buildSegment(builder, slices.Repeat(documents, len(inputs)))
+	for range 2 {
+		merged, _, err := Merge(inputs)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected.data, merged.data))
+	}
+}

@@ -12,6 +12,10 @@ import (
 // NoDocument is above every document number.
 const NoDocument = math.MaxUint32
 
+// A merge of minLentOutputBytes or more writes its postings into the output, which spares a growing buffer and a copy.
+// The output of a smaller one stays on the heap, and has no unused capacity.
+const minLentOutputBytes = 4 << 20
+
 // MergeInput is a segment and the documents that a merge leaves out of it.
 type MergeInput struct {
 	Segment *Segment
@@ -61,7 +65,13 @@ func Merge(inputs []MergeInput) (merged *Segment, numbers [][]uint32, err error)
 			numbers = append(numbers, sources[i].numbers)
 		}
 		m.copyDocuments(inputs, sources)
-		merged, err = m.writer.finish(func() { m.mergeTerms(sources) })
+		merged, err = m.writer.finish(func() {
+			if size := estimateMergedSize(inputs); size >= minLentOutputBytes {
+				m.writer.output = make([]byte, size)
+				m.writer.lendOutput(m.writer.output)
+			}
+			m.mergeTerms(sources)
+		})
 		return err
 	})
 	if err != nil {
@@ -70,6 +80,14 @@ func Merge(inputs []MergeInput) (merged *Segment, numbers [][]uint32, err error)
 	m.layout.Release()
 	mergerPool.Put(m)
 	return merged, numbers, nil
+}
+
+// estimateMergedSize returns a size that the output seldom exceeds.
+func estimateMergedSize(inputs []MergeInput) (size int) {
+	for _, input := range inputs {
+		size += input.Segment.GetSize()
+	}
+	return size + size/32
 }
 
 func (m *merger) addInput(input MergeInput) *mergeSource {

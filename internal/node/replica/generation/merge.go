@@ -9,7 +9,6 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
-	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 )
@@ -90,23 +89,10 @@ func (o *orgIndex) queueIdleMerge(reserved *search.Merge) {
 // startMergesForQueries covers an organization that is searched but not edited, and so has no rounds.
 func (o *orgIndex) startMergesForQueries() {
 	if published := o.published.Load(); published.isComplete && published.index.ClaimMergeCheck() {
-		o.owner.submitJob(job{class: mergeClass, flow: o.org.Name, run: func() { o.startMerges(true) }})
-		// The maps take up to half of the size of their segments, and must leave room for a further generation.
-		if memory := o.owner.indexer.Pressure.GetState().Memory; memory.CacheLimitBytes/2 >= memory.CacheBytes && published.index.ClaimDerivation() {
-			o.owner.submitJob(job{class: idleMergeClass, flow: o.org.Name, run: o.deriveImpactMaps})
-		}
-	}
-}
-
-func (o *orgIndex) deriveImpactMaps() {
-	pinned := o.owner.files.pinFiles()
-	defer pinned.release()
-	var yielder pressure.Yielder
-	if err := o.published.Load().index.DeriveImpactMaps(func() error {
-		yielder.YieldAfterLongStep()
-		return o.owner.context.Err()
-	}); err != nil {
-		o.handleIndexError(err)
+		o.owner.submitJob(job{class: mergeClass, flow: o.org.Name, run: func() {
+			o.startMerges(true)
+			o.startDerivations(published.index)
+		}})
 	}
 }
 

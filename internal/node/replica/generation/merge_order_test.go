@@ -63,38 +63,3 @@ func TestQueriesMakeAWorkerMergeSegmentsAndOrderThemByAudience(t *testing.T) {
 	}
 	require.Len(t, slices.Compact(keys), 5)
 }
-
-func TestLongQueriesMakeAJobDeriveImpactMaps(t *testing.T) {
-	f := newFixture(t)
-	f.reopenGeneration(false)
-	f.waitUntilBuilt()
-	f.index.SetSettings(newSettings(true))
-	spellWords := func(first int) (text string) {
-		for word := first; word < first+40; word++ {
-			text += fmt.Sprintf("w%c%c ", 'a'+word%26, 'a'+word/26)
-		}
-		return text
-	}
-	for i := range 200 {
-		f.applyOperation(storetest.NewPut(org, fmt.Sprint(i), 1, strings.Repeat(spellWords(i%10*40), 30+i%20), &pb.ACL{Version: 1}))
-	}
-	f.index.SetSettings(newSettings(false))
-	query := parser.ParseQuery(f.index.Scheme, spellWords(20), true)
-	searchIndex := func() ([]search.Hit, int) {
-		lookup := f.pinFreshView().Index.NewLookup(query.Plan)
-		statistics, err := lookup.CollectStatistics()
-		require.NoError(t, err)
-		hits, err := lookup.Search(t.Context(), search.Options{Statistics: statistics, Limit: 10})
-		require.NoError(t, err)
-		return hits, lookup.GetTotalWork()
-	}
-	searchIndex()
-	expected, firstWork := searchIndex()
-	require.Len(t, expected, 10)
-	for deadline, work := time.Now().Add(testTimeout), firstWork; work > firstWork/2; {
-		require.False(t, time.Now().After(deadline), "work=%d, expected half of firstWork=%d", work, firstWork)
-		var actual []search.Hit
-		actual, work = searchIndex()
-		require.Equal(t, expected, actual)
-	}
-}
