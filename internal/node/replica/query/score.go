@@ -17,7 +17,7 @@ const (
 	// A call's share of the page is binomial. It returns the texts of its mean share plus earlyTextDeviations standard deviations.
 	earlyTextDeviations = 1.5
 	// With a pb.PageSample, at most about maxTextMissChance of the pages lack a text.
-	maxTextMissChance = 0.02
+	maxTextMissChance = 0.005
 	// maxEarlyTextBytes bounds one text that may not be on the page.
 	maxEarlyTextBytes = 16 << 10
 )
