@@ -101,6 +101,7 @@ are those of the commit and machine that an entry describes.
 | [Noise in scores](score-noise.md) | How do scores hide a document that the user cannot read? |
 | [One round](one-round.md) | Can a split organization's search take one round? |
 | [Witnesses](witnesses.md) | Can a search do without its read barrier? |
+| [The tail of reads](read-tail.md) | Why does the largest organization need several round trips under load? |
 | [Goodput](overload-goodput.md) | What keeps goodput up under overload, and searches fast beside an import? |
 | [Search scheduling](search-scheduling.md) | Which search runs next on a busy node, and which one is refused? |
 | [Degraded requests](degraded-requests.md) | Why were requests stale or refused while the cluster had idle cores? |

@@ -72,7 +72,7 @@ One round has no threshold, and returns 40 texts for a page of 10 on eight parti
 
 So the threshold saves a third, and not the 3 to 6% that [small partitions](fan-out.md) had shown. My first rule asked the home partition first from 16 million postings on. That followed the chunker and not the cost: on 100 machines it
 held for almost no query of the first generation, and for most of the second's (1.75 to 1.85 rounds), whatever the load. Now the nodes' reports decide: home first while searches take three quarters of the cores of any of the organization's nodes.
-At one half, the largest organization took 1.4 to 1.8 rounds on 24 machines, also outside builds, which doubled its median. **Three quarters has not run on many machines.**
+At one half, the largest organization took 1.4 to 1.8 rounds on 24 machines, also outside builds, which doubled its median. Three quarters still gave 1.84 rounds in a build, and [the rule is deleted](read-tail.md#one-round-under-load).
 
 No threshold without a round trip was worth building. One remembered from earlier searches needs the same query and permissions on the same router, and would save about 6% by arithmetic.
 A limit of 6 hits for each partition, with a further round if that is too few, saved 5 to 15% of the ranking in two noisy runs of `benchmarks/engine`.
