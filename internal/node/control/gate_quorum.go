@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -56,33 +57,55 @@ func (c *partitionCheck) getProgress(node clustermap.Node) replicaProgress {
 	}
 }
 
-// verifyReplicas fills the results of checks. Each replica has its own call, so that one which is still building delays no other
-// result of its node. If hasGracePeriod, the calls end soon after every partition has a quorum.
-func (g *gate) verifyReplicas(ctx context.Context, checks []*partitionCheck, hasGracePeriod bool) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	undecided := map[*partitionCheck]bool{}
-	for _, check := range checks {
-		check.results, undecided[check] = map[clustermap.NodeID]*pb.VerifyResult{}, true
+// gateRound verifies each partition as soon as it has its record, so that the slowest append and the slowest replica do not add up.
+type gateRound struct {
+	*gate
+	context context.Context
+	cancel  context.CancelFunc
+	calls   sync.WaitGroup
+	// With hasGracePeriod, the calls end soon after undecidedCount has reached 0.
+	hasGracePeriod bool
+	// undecidedCount is the number of partitions that have neither a quorum nor a failed append.
+	undecidedCount atomic.Int64
+}
+
+func (g *gate) startRound(ctx context.Context, partitionCount int, hasGracePeriod bool) *gateRound {
+	r := &gateRound{gate: g, hasGracePeriod: hasGracePeriod}
+	r.context, r.cancel = context.WithCancel(ctx)
+	r.undecidedCount.Store(int64(partitionCount))
+	return r
+}
+
+// decidePartition must be called at most once for each partition.
+func (r *gateRound) decidePartition() {
+	if r.undecidedCount.Add(-1) == 0 && r.hasGracePeriod {
+		// A skipped replica refuses queries until it has repeated its audit, so long audits get a longer period.
+		time.AfterFunc(max(minorityGracePeriod, time.Since(r.roundStart)/2), r.cancel)
 	}
-	// A skipped replica refuses queries until it has repeated its audit, so long audits get a longer period.
-	startGracePeriod := sync.OnceFunc(func() { time.AfterFunc(max(minorityGracePeriod, time.Since(g.roundStart)/2), cancel) })
-	runInParallel(checks, func(_ int, check *partitionCheck) {
-		runInParallel(check.partition.GetServingNodes(), func(_ int, node clustermap.Node) {
-			result := g.skipped[replicaKey{node.ID, check.request.PartitionId}]
+}
+
+// startVerifications fills the results of check. Each replica has its own call, so that one which is still building delays no other
+// result of its node.
+func (r *gateRound) startVerifications(check *partitionCheck) {
+	decideOnce := sync.OnceFunc(r.decidePartition)
+	for _, node := range check.partition.GetServingNodes() {
+		r.calls.Go(func() {
+			result := r.skipped[replicaKey{node.ID, check.request.PartitionId}]
 			if result == nil {
-				result = g.verifyReplica(ctx, node, check.request)
+				result = r.verifyReplica(r.context, node, check.request)
 			}
-			g.resultMutex.Lock()
-			defer g.resultMutex.Unlock()
+			r.resultMutex.Lock()
+			defer r.resultMutex.Unlock()
 			if check.results[node.ID] = result; hasQuorum(check.partition, check.getProgress) {
-				delete(undecided, check)
-			}
-			if len(undecided) == 0 && hasGracePeriod {
-				startGracePeriod()
+				decideOnce()
 			}
 		})
-	})
+	}
+}
+
+func (r *gateRound) waitForVerifications() {
+	r.calls.Wait()
+	r.cancel()
 }
 
 func (g *gate) verifyReplica(ctx context.Context, node clustermap.Node, request *pb.VerifyRequest) *pb.VerifyResult {
