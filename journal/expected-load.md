@@ -46,6 +46,7 @@ Putting a small split organization on one copyset saves calls, but it is what ma
 | A reader for a measured load needs 1.6 times the other nodes' searches, in place of 1.4 | The expected layout leaves the busiest nodes 1.3 times the mean, and waits for a core inflate that. 1.6 is about 1.3 times the CPU use. Not measured. |
 | A partition's moves to another copyset are judged together | Peers of a node fell from 4.9 to 2.9, and the busiest node from 1.56 to 1.16, with a better choice of the readers' nodes. |
 | The busiest nodes may exchange two partitions | Of 24 runs of `TestSearchesAndLeadersOfLargeOrganizationsSpreadOut`, 12 ended over 1.2 times the mean without exchanges, and one with them. That one had a partition of two split organizations, of which only the first was counted. |
+| A node with 9% too much data may exchange two as well, once nothing else moves | If a tenth of the nodes are too late to take a reader, the worst case fell from 1.18 times the mean data to 1.08. |
 
 ## The model
 
@@ -54,24 +55,29 @@ In a *skewed* load, the smallest organizations are complete after 45% of the tim
 
 | | Before, even load | Skewed | Now, even load | Skewed |
 | --- | --- | --- | --- | --- |
-| Busiest node's cores over the mean, at the first query | 1.60; 1.72 | 1.63; 1.75 | **1.16; 1.17** | **1.15; 1.16** |
+| Busiest node's cores over the mean, at the first query | 1.60; 1.72 | 1.63; 1.75 | **1.15; 1.17** | **1.15; 1.22** |
 | Cores of the mean node | 4.87 | 4.85 | **4.60** | **4.60** |
-| Partitions a query | 2.68 | 2.64 | 2.26 | 2.27 |
-| Heaviest node's data over the mean | 1.05; 1.13 | 1.08; 1.12 | 1.05; 1.08 | 1.04; 1.08 |
+| Partitions a query | 2.68 | 2.64 | 2.27 | 2.27 |
+| Heaviest node's data over the mean | 1.05; 1.13 | 1.08; 1.12 | 1.05; 1.08 | 1.05; 1.08 |
 | Peers of a node | 4.0 | 5.1 | 3.2 | 3.2 |
-| Load, s | 186; 195 | 205; 227 | 182; 182 | 210; 242 |
-| Then until settled, s | 17; 19 | 20; 48 | **62; 76** | **87; 110** |
-| Moved share of the data | 0.16 | 0.40 | 0.42 | 0.57 |
-| Fullest node at its peak, over the final mean without readers | 1.34; 1.85 | 1.65; 2.02 | 1.38; 1.44 | 1.69; 2.17 |
+| Load, s | 186; 195 | 205; 227 | 182; 185 | 215; 244 |
+| Then until settled, s | 17; 19 | 20; 48 | **66; 98** | **94; 149** |
+| Moved share of the data | 0.16 | 0.40 | 0.42 | 0.60 |
+| Fullest node at its peak, over the final mean without readers | 1.34; 1.85 | 1.65; 2.02 | 1.37; 1.44 | 1.72; 2.16 |
 
 The cost is the minute after a load, in which the readers are copied. Before, the same copies ran under the full traffic. With the earlier sizes of partitions, the mean node stays at 4.88 cores and the busiest has 1.23 times that.
-A round of the planner at 1,000 nodes takes 150 ms in place of 70.
+A round of the planner at 1,000 nodes takes 150 to 180 ms in place of 70. **The fullest node of a skewed load is no better than before:** it holds both halves of a late split until one has moved.
 
 | Other clusters, even load | Busiest node: before; now | Mean cores: before; now |
 | --- | --- | --- |
 | 9 nodes, 20 GB | 1.02; 1.04 | 3.17; 3.05 |
 | 24 nodes, 84 GB | 1.09; 1.15 | 3.63; 3.46 |
-| 100 nodes, 6 TB, without readers | 1.18; 1.10 | 14.8; 14.7 |
+| 100 nodes, 6 TB, without readers | 1.18; 1.16 | 14.8; 14.7 |
+
+## On real processes
+
+One run had 49 nodes on three cores, with 650 MB whose sizes the controller saw multiplied by 256. The largest organization's four partitions each got three readers before the traffic, three of those sets in one copyset,
+and the nodes' directories had 85 to 94 MB. No answer violated a promise. The machine was overloaded, so that run says nothing of durations or latency. **The layout has not run on separate machines.**
 
 ## What failed
 
@@ -82,3 +88,6 @@ A round of the planner at 1,000 nodes takes 150 ms in place of 70.
 | Expected sizes in the planner, by 15 to 60 s | No lower peak, and up to a fifth more moves. |
 | A node's leaving replicas count against it after the load too | 10 to 20 s more until settled. During a load, they lowered the peak from 1.92 to 1.74, and the moved share from 0.71 to 0.58. |
 | Exchanges with the four least loaded nodes of each zone | They changed nothing: those nodes have few, large partitions. The search now visits the whole zone. |
+| Exchanges for data while other moves run, or from 6% | They competed with moves that would have sufficed: 83 s until settled in place of 64, and a peak of 1.59 in place of 1.39. |
+| Any exchange that gains | Edits then traded two partitions of 5 GB back and forth. Their sizes must now differ by an eighth. |
+| Earlier cuts for a fast-growing organization, at 40% of a node's mean | A skewed load took 196 to 199 s in place of 210, but a query searched 2.35 partitions in place of 2.27, and after an even load up to 2.57. |

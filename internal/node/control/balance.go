@@ -19,27 +19,32 @@ const (
 	maxBuildWeightDeviationPercent = 30
 	// Nor is a deviation that a node outgrows in 1/growthDeviationDivisor of growthHorizon, which is about the duration of a move.
 	growthDeviationDivisor = 4
+	// An exchange copies two large partitions to shift their difference, so it needs exchangeDeviationFactor times the deviation.
+	// That difference must exceed 1/minExchangeDivisor of the larger one.
+	exchangeDeviationFactor, minExchangeDivisor = 3, 8
 	// minPartitionsPerCall partitions of any organization may share a node, so that its queries make fewer calls, unless they are costly to search.
 	minPartitionsPerCall = 2
 	// A node may always have costlyCallPercent of the search load of such a partition. With 100, three times as much data moved.
 	costlyCallPercent = 125
 	// lightCandidateCount is the number of the lightest nodes of each zone that are compared as the target of a move.
 	lightCandidateCount = 4
-	// exchangeCandidateCount is the number of the busiest partitions of a node that are compared for an exchange.
+	// exchangeCandidateCount is the number of the largest partitions of a node that are compared for an exchange.
 	exchangeCandidateCount = 4
 )
 
 // balanceLimits are the loads within which a node counts as balanced.
 type balanceLimits struct {
 	minWeight, maxWeight, maxSearchLoad, maxPeerCount int
-	// minExchangeLoad is the search load above which a node exchanges partitions.
-	minExchangeLoad int
+	// A node exchanges partitions above the search load minExchangeLoad, or above minExchangeWeight.
+	minExchangeLoad, minExchangeWeight int
 	// isGrowing means that some node will gain more than maxWeightDeviationPercent of the mean within growthHorizon.
 	isBuilding, isGrowing bool
+	// isAtRest means that no load, build or move runs. Until then, ordinary moves may yet even out the data.
+	isAtRest bool
 }
 
 func (p *planner) computeLimits() balanceLimits {
-	var nodeCount, totalWeight, totalSearchLoad, maxCallWeight, replicaCount, maxGrowth, greatestSearchLoad int
+	var nodeCount, totalWeight, totalSearchLoad, maxCallWeight, replicaCount, maxGrowth, greatestSearchLoad, greatestWeight int
 	for _, node := range p.nodes {
 		nodeCount += convertToRank(!node.isLeaving)
 		totalWeight, totalSearchLoad, replicaCount = totalWeight+node.weight, totalSearchLoad+node.searchLoad, replicaCount+len(node.partitions)
@@ -47,7 +52,7 @@ func (p *planner) computeLimits() balanceLimits {
 		for _, group := range node.partitions {
 			growth += int(group.growthBytes >> 20)
 		}
-		maxGrowth, greatestSearchLoad = max(maxGrowth, growth), max(greatestSearchLoad, node.searchLoad)
+		maxGrowth, greatestSearchLoad, greatestWeight = max(maxGrowth, growth), max(greatestSearchLoad, node.searchLoad), max(greatestWeight, node.weight)
 	}
 	for _, group := range p.groups {
 		if group.isCostlyToSearch() {
@@ -64,11 +69,14 @@ func (p *planner) computeLimits() balanceLimits {
 	deviationPercent = max(deviationPercent, min(100*maxGrowth*nodeCount/growthDeviationDivisor/max(totalWeight, 1), maxBuildWeightDeviationPercent))
 	totalDeviation := (totalWeight - replicaCount*minPartitionWeight) * deviationPercent / 100
 	maxSearchLoad := max(totalSearchLoad*(100+maxSearchExcessPercent)/(100*nodeCount), maxCallWeight)
+	isGrowing := 100*maxGrowth*nodeCount > maxWeightDeviationPercent*totalWeight
+	isChanging := func(group *plannedGroup) bool { return group.hasMoves() || !group.isSettled }
 	return balanceLimits{
 		minWeight: (totalWeight - totalDeviation) / nodeCount, maxWeight: (totalWeight + totalDeviation) / nodeCount,
 		maxSearchLoad: maxSearchLoad, minExchangeLoad: max(maxSearchLoad, (maxSearchLoad+greatestSearchLoad)/2),
-		maxPeerCount: 2 * (int(p.next.ReplicaCount) - 1), isBuilding: isBuilding,
-		isGrowing: 100*maxGrowth*nodeCount > maxWeightDeviationPercent*totalWeight,
+		minExchangeWeight: max(totalWeight+exchangeDeviationFactor*totalDeviation, (totalWeight+greatestWeight*nodeCount)/2) / nodeCount,
+		maxPeerCount:      2 * (int(p.next.ReplicaCount) - 1), isBuilding: isBuilding,
+		isGrowing: isGrowing, isAtRest: !isGrowing && !isBuilding && !slices.ContainsFunc(p.groups, isChanging),
 	}
 }
 
@@ -95,8 +103,11 @@ func (p *planner) balanceReplicas() {
 func (p *planner) startBestMove(source *plannedNode) bool {
 	groups := slices.DeleteFunc(slices.Clone(source.partitions), func(group *plannedGroup) bool { return !p.isIdle(group) })
 	best := p.findBestRelocation(source, groups)
-	if best.reason != searchReason {
-		best.keepBetter(p.findBestExchange(source, groups))
+	if best.reason != searchReason && source.searchLoad > p.limits.minExchangeLoad {
+		best.keepBetter(p.findBestExchange(source, groups, searchCriterion))
+	}
+	if best.reason == "" && source.weight > p.limits.minExchangeWeight && p.limits.isAtRest && len(p.events) == 0 {
+		best = p.findBestExchange(source, groups, dataCriterion)
 	}
 	if best.reason == "" || best.moves[0].target.incomingCount >= p.movesPerNode {
 		return false
@@ -141,29 +152,28 @@ func (p *planner) findBestRelocation(source *plannedNode, groups []*plannedGroup
 	return best
 }
 
-// findBestExchange trades one of the busiest of groups for a partition with fewer searches, since no node has the capacity for all of them.
-// It visits every replica of the zone, so only a node near the greatest search load has it.
-func (p *planner) findBestExchange(source *plannedNode, groups []*plannedGroup) (best relocation) {
-	if source.searchLoad <= p.limits.minExchangeLoad {
-		return best
+// findBestExchange trades one of the largest of groups, by c, for a smaller partition, since no node has the capacity for all of it.
+// It visits every replica of the zone, so only a node near the greatest load has it.
+func (p *planner) findBestExchange(source *plannedNode, groups []*plannedGroup, c criterion) (best relocation) {
+	compareMoves := func(moves []plannedMove) {
+		if exchange := p.evaluateMoves(moves); exchange.reason == c.reason {
+			best.keepBetter(exchange)
+		}
 	}
-	groups = slices.SortedStableFunc(slices.Values(groups), func(a, b *plannedGroup) int { return b.replicaSearchWeight - a.replicaSearchWeight })
+	groups = slices.SortedStableFunc(slices.Values(groups), func(a, b *plannedGroup) int { return c.getAmount(b) - c.getAmount(a) })
 	for _, group := range groups[:min(len(groups), exchangeCandidateCount)] {
 		for _, target := range p.zones[p.zoneIndexes[source.Zone]] {
 			for _, returned := range target.partitions {
-				shiftedLoad := group.replicaSearchWeight - returned.replicaSearchWeight
-				if shiftedLoad <= 0 || target.searchLoad+shiftedLoad >= source.searchLoad || !p.isIdle(returned) {
+				shiftedLoad := c.getAmount(group) - c.getAmount(returned)
+				if shiftedLoad <= c.getAmount(group)/minExchangeDivisor || c.getLoad(target)+shiftedLoad >= c.getLoad(source) || !p.isIdle(returned) {
 					continue
 				}
 				if moves, returnMoves := p.listCopysetMoves(group, source, target), p.listCopysetMoves(returned, target, source); len(moves) > 0 && len(returnMoves) > 0 {
-					best.keepBetter(p.evaluateMoves([]plannedMove{moves[0], returnMoves[0]}))
-					best.keepBetter(p.evaluateMoves(slices.Concat(moves, returnMoves)))
+					compareMoves([]plannedMove{moves[0], returnMoves[0]})
+					compareMoves(slices.Concat(moves, returnMoves))
 				}
 			}
 		}
-	}
-	if best.reason != searchReason {
-		return relocation{}
 	}
 	return best
 }

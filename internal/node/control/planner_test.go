@@ -512,3 +512,31 @@ func TestReplicasLeaveAFullDiskAndReturnWhenItHasSpace(t *testing.T) {
 	model.runUntilStable()
 	model.expectBalance(5, 3)
 }
+
+func TestPartitionsThatFitNowhereAreExchanged(t *testing.T) {
+	model := newPlannerModel(t, 6, 3, Layout{PartitionCount: 4})
+	for i, gibibytes := range []uint64{6, 5, 4, 3} {
+		partition := model.m.Partitions[i]
+		model.textBytes[partition.Id], partition.Placement.NodeIds = gibibytes<<30, [][]uint64{{1, 2, 3}, {4, 5, 6}}[i/2]
+	}
+	require.Equal(t, 6, model.runUntilStable())
+	least, greatest := model.getByteSpread()
+	require.Equal(t, least, greatest)
+	require.InDelta(t, 2, model.getMeanPeerCount(), 1e-9)
+}
+
+// Three large partitions cannot be even on two copysets, and edits change which of them is the largest.
+func TestEditsMoveNoPartitionBackAndForth(t *testing.T) {
+	for _, layout := range []Layout{{PartitionCount: 3}, {PartitionCount: 3, SplitOrgs: map[string]int{"large": 3}}} {
+		model, random := newPlannerModel(t, 6, 3, layout), rand.New(rand.NewPCG(1, 0))
+		for round := range 20 {
+			for _, partition := range model.m.Partitions {
+				model.textBytes[partition.Id] = 5e9 + random.Uint64N(25e6)
+				model.largestOrgBytes[partition.Id] = model.textBytes[partition.Id] * uint64(len(layout.SplitOrgs))
+			}
+			if moveCount := model.runUntilStable(); round > 0 {
+				require.Zero(t, moveCount, "round %d of layout %+v", round, layout)
+			}
+		}
+	}
+}

@@ -15,6 +15,18 @@ const (
 // cohesionStepCount is the precision with which relocations are compared by how well they keep copysets together.
 const cohesionStepCount = 2
 
+// criterion is a load that balancing evens out.
+type criterion struct {
+	reason    string
+	getAmount func(*plannedGroup) int
+	getLoad   func(*plannedNode) int
+}
+
+var (
+	searchCriterion = criterion{searchReason, func(g *plannedGroup) int { return g.replicaSearchWeight }, func(n *plannedNode) int { return n.searchLoad }}
+	dataCriterion   = criterion{dataReason, func(g *plannedGroup) int { return g.weight }, func(n *plannedNode) int { return n.weight }}
+)
+
 type plannedMove struct {
 	group          *plannedGroup
 	source, target *plannedNode
@@ -56,21 +68,24 @@ func (p *planner) listCopysetMoves(group *plannedGroup, source, target *plannedN
 	return moves
 }
 
+func (c criterion) computeLoadAfter(moves []plannedMove, node *plannedNode) int {
+	load := c.getLoad(node)
+	for _, move := range moves {
+		load += c.getAmount(move.group) * (convertToRank(move.target == node) - convertToRank(move.source == node))
+	}
+	return load
+}
+
 // computeGain returns by how much moves reduce the squared distances of their nodes' loads from [minLoad, maxLoad].
-func computeGain(moves []plannedMove, getAmount func(*plannedGroup) int, getLoad func(*plannedNode) int, minLoad, maxLoad int) (gain float64) {
+func (c criterion) computeGain(moves []plannedMove, minLoad, maxLoad int) (gain float64) {
 	computePenalty := func(load int) float64 {
 		distance := float64(max(0, minLoad-load, load-maxLoad))
 		return distance * distance
 	}
-	computeNodeGain := func(node *plannedNode, change int, earlierMoves []plannedMove) float64 {
-		load := getLoad(node)
-		for _, earlier := range earlierMoves {
-			load += getAmount(earlier.group) * (convertToRank(earlier.target == node) - convertToRank(earlier.source == node))
-		}
-		return computePenalty(load) - computePenalty(load+change)
-	}
 	for i, move := range moves {
-		gain += computeNodeGain(move.source, -getAmount(move.group), moves[:i]) + computeNodeGain(move.target, getAmount(move.group), moves[:i])
+		sourceLoad, targetLoad := c.computeLoadAfter(moves[:i], move.source), c.computeLoadAfter(moves[:i], move.target)
+		amount := c.getAmount(move.group)
+		gain += computePenalty(sourceLoad) - computePenalty(sourceLoad-amount) + (computePenalty(targetLoad) - computePenalty(targetLoad+amount))
 	}
 	return gain
 }
@@ -91,8 +106,7 @@ func (g *plannedGroup) measureCopyset(voters []*plannedNode) (sharedCount int, c
 // evaluateMoves judges copysets and organizations by the group of the first move.
 func (p *planner) evaluateMoves(moves []plannedMove) (result relocation) {
 	group, source, target := moves[0].group, moves[0].source, moves[0].target
-	searchGain := computeGain(moves, func(g *plannedGroup) int { return g.replicaSearchWeight }, func(n *plannedNode) int { return n.searchLoad }, 0, p.limits.maxSearchLoad)
-	weightGain := computeGain(moves, func(g *plannedGroup) int { return g.weight }, func(n *plannedNode) int { return n.weight }, p.limits.minWeight, p.limits.maxWeight)
+	searchGain, weightGain := searchCriterion.computeGain(moves, 0, p.limits.maxSearchLoad), dataCriterion.computeGain(moves, p.limits.minWeight, p.limits.maxWeight)
 	if searchGain < 0 || searchGain == 0 && weightGain < 0 {
 		return result
 	}
@@ -104,11 +118,11 @@ func (p *planner) evaluateMoves(moves []plannedMove) (result relocation) {
 	}
 	sharedCount, cohesion := group.measureCopyset(voters)
 	previousSharedCount, previousCohesion := group.measureCopyset(group.plannedVoters)
-	margin := float64(p.limits.maxSearchLoad) / searchMarginDivisor
+	searchMargin := source.searchLoad - searchCriterion.computeLoadAfter(moves, target)
 	switch {
-	case searchGain > margin*margin*float64(len(moves)) && !p.limits.isBuilding:
+	case searchGain > 0 && searchMargin >= group.replicaSearchWeight/searchMarginDivisor && !p.limits.isBuilding:
 		result.reason = searchReason
-	case weightGain > 0 && p.isUneven(source, target) && source.weight-target.weight-group.weight >= minPartitionWeight/2:
+	case weightGain > 0 && p.isUneven(source, target) && source.weight-dataCriterion.computeLoadAfter(moves, target) >= minPartitionWeight/2:
 		result.reason = dataReason
 	case p.limits.isBuilding || weightGain < 0 || float64(target.weight) >= p.getMeanWeight(source) && target.weight+group.weight > p.limits.maxWeight:
 	case sharedCount > previousSharedCount && len(source.sharedCounts) > p.limits.maxPeerCount:
