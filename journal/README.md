@@ -236,6 +236,7 @@ are those of the commit and machine that an entry describes.
 | [dabfccc8 at full size](full-size-dabfccc8.md) | Where does the time go on 100 machines, under the full load? |
 | [Spreading at full size](full-size-spreading.md) | What holds on 100 machines with spreading, tables and one round, and what stands in the way? |
 | [Witnesses at full size](full-size-witnesses.md) | Which share of the load holds through a job on 100 machines, and at which rate? |
+| [One round at full size](full-size-one-round.md) | Do one round, early readers and cheaper writes hold the full load? |
 | [Divided generators](divided-generators.md) | How do several machines send one organization's requests without a weaker check? |
 | [Stalls of virtual machines](virtual-machine-stalls.md) | Why do the test machines lose cores, and which threads wait longest? |
 | [Causes of slow round trips](round-trip-causes.md) | Which part of a build slows the network, and does a setting help? |
