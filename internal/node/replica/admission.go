@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/admission"
@@ -137,6 +138,39 @@ func classifyRecord(request *pb.WriteRequest) changelog.Class {
 	default:
 		return changelog.ClassEdit
 	}
+}
+
+// admitWrite is the only admission of operations before the log, and admits all on a follower, whose proposal names its leader.
+// The caller calls release after its proposal. A small edit passes only the check of the lag and one limiter.
+func (s *writeService) admitWrite(ctx context.Context, r *replica, group *changelog.Group, operations []*pb.Operation, class changelog.Class, aclBytes int64) (release func(), _ error) {
+	if !changelog.IsLeader(group) {
+		return func() {}, nil
+	}
+	current, cost := r.state.Load(), estimateCost(operations)+aclBytes
+	hasText := class != changelog.ClassUrgent && current != nil
+	if hasText {
+		if err := s.checkIndexingLag(r, current, operations, getMaxAdmittedLag(class)); err != nil {
+			return nil, err
+		} else if err := s.waitForLargeTexts(ctx, current, operations); err != nil {
+			return nil, err
+		}
+	}
+	releaseTicket, err := s.limiter.admitRecord(ctx, operations, class, cost, aclBytes)
+	if err != nil {
+		return nil, err
+	}
+	if hasText && cost > largeRecordBytes && !s.waitForIndexingCapacity(ctx, current, cost) {
+		releaseTicket()
+		return nil, apierror.New(apierror.Overloaded, "the node's indexing queue is too long for a record of %d bytes", cost)
+	}
+	return func() {
+		if ctx.Err() == nil {
+			releaseTicket()
+		} else {
+			// The record stays in the log without its caller, whose retries must not lengthen that backlog.
+			group.RunAfterProposals(releaseTicket)
+		}
+	}, nil
 }
 
 // admitRecord admits a record whose cost is estimateCost plus aclBytes, or fails with Overloaded. The record
