@@ -51,6 +51,10 @@ type Capacity struct {
 	lastBuildTime            time.Time
 	sendSlots                map[NodeID]*semaphore.Weighted
 	copyQueues               map[NodeID]*copyQueue
+	// sends holds the files that wait for their turn or are on their way.
+	sends map[*queuedSend]struct{}
+	// maxUnsentCount is half of what a receiver requests at once. So the receivers still reach the unclaimed units.
+	maxUnsentCount int
 }
 
 // NewCapacity returns the capacity of a node whose scans may run getWorkerCount idle-priority workers.
@@ -58,7 +62,7 @@ func NewCapacity(getWorkerCount func() int, coreCount int) *Capacity {
 	c := &Capacity{
 		getWorkerCount: getWorkerCount, sendSlots: map[NodeID]*semaphore.Weighted{}, copyQueues: map[NodeID]*copyQueue{}, MinUnitBytes: defaultMinUnitBytes,
 		slots: semaphore.NewWeighted(int64(unitsPerCore * (coreCount + 1))), released: make(chan struct{}, 1),
-		delegations: semaphore.NewWeighted(int64(coreCount)),
+		delegations: semaphore.NewWeighted(int64(coreCount)), sends: map[*queuedSend]struct{}{}, maxUnsentCount: copiesPerCore * (coreCount + 1) / 2,
 	}
 	c.FreeCopyCount.Store(int64(copiesPerCore * (coreCount + 1)))
 	return c
@@ -69,6 +73,9 @@ func GetClaimLimit(workerCount int) int { return workerCount/4 + 1 }
 
 // reserveBuild reports whether a worker will soon need another unit. If so, the caller must call endBuild.
 func (c *Capacity) reserveBuild() bool {
+	if c.hasSendBacklog() {
+		return false
+	}
 	workerCount := c.getWorkerCount()
 	for count := c.BuildCount.Load(); count < int64(workerCount+GetClaimLimit(workerCount)); count = c.BuildCount.Load() {
 		if c.BuildCount.CompareAndSwap(count, count+1) {

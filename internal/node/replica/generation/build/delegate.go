@@ -35,7 +35,7 @@ type candidateCursor struct {
 func (a *unitAttempts) delegateUnit() NodeID {
 	units := a.Capacity
 	remainingSeconds := units.progress.estimateRemainingSeconds(0.5)
-	if !a.unit.isShared || remainingSeconds < minRemoteGainSeconds || !units.delegations.TryAcquire(1) {
+	if !a.unit.isShared || remainingSeconds < minRemoteGainSeconds || units.hasSendBacklog() || !units.delegations.TryAcquire(1) {
 		return 0
 	}
 	// The claim can make a replica start the worker at once.

@@ -61,7 +61,7 @@ func (b *RemoteBuilder) ReserveWorker(request *pb.ReserveWorkerRequest, download
 	// The node's own units keep half of the workers, if they need them.
 	remoteCount := b.countUnbuiltUnitsLocked()
 	hasWorker := 2*remoteCount < workerLimit || max(remoteCount, int(b.Capacity.BuildCount.Load())) < workerLimit
-	if !isAhead || !hasWorker || 2*workerLimit < int(request.WorkerCount) || b.units[key] != nil || b.Context.Err() != nil {
+	if !isAhead || !hasWorker || b.Capacity.hasSendBacklog() || 2*workerLimit < int(request.WorkerCount) || b.units[key] != nil || b.Context.Err() != nil {
 		return false
 	}
 	reserved := &remoteUnit{unit: newUnit(key.unit), requested: make(chan struct{})}

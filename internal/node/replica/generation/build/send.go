@@ -60,6 +60,12 @@ func (s *unitSends) routeRequest(acceptsRedirect bool) (holder NodeID, isDirect 
 	}
 }
 
+func (s *unitSends) hasHolder() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.holders) > 0
+}
+
 func (s *unitSends) finishSend(receiver NodeID, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -139,9 +145,44 @@ func (c *Capacity) sendUnit(ctx context.Context, sent *unit, response unitRespon
 	} else if holder != 0 {
 		return response.writeSignal(redirectSignal, binary.LittleEndian.AppendUint64(nil, uint64(holder))...)
 	}
+	defer c.queueSend(sent)()
 	err = c.sendInTurn(ctx, response, sent.file, pacedOutput)
 	sent.sends.finishSend(NodeID(request.NodeId), err)
 	return err
+}
+
+// queuedSend is a file that one receiver has been waiting for since startTime.
+type queuedSend struct {
+	unit      *unit
+	startTime time.Time
+}
+
+func (c *Capacity) queueSend(sent *unit) (endSend func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	queued := &queuedSend{sent, time.Now()}
+	c.sends[queued] = struct{}{}
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(c.sends, queued)
+		c.signalRelease()
+	}
+}
+
+// hasSendBacklog reports whether this node builds faster than its fastest receiver gets the files. It then leaves the next units
+// to the other replicas, whose links are idle. Otherwise it would still be sending long after its last unit (journal/build-cost.md).
+// A send counts for CopyTimeout at most, so paused receivers cannot stop the node.
+func (c *Capacity) hasSendBacklog() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	unsent := map[*unit]bool{}
+	for queued := range c.sends {
+		if time.Since(queued.startTime) < CopyTimeout && !queued.unit.sends.hasHolder() {
+			unsent[queued.unit] = true
+		}
+	}
+	return len(unsent) > c.maxUnsentCount
 }
 
 func (c *Capacity) sendInTurn(ctx context.Context, response unitResponse, file File, output io.Writer) error {
