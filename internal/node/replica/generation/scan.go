@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -134,11 +136,16 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	ix.indexer.scheduler.registerScan(pass.GetBytes() / int64(max(len(voters), 1)))
 	defer ix.indexer.scheduler.unregisterScan()
 	start := time.Now()
-	s.RunPass(pass)
-	catchUpStart := time.Now()
 	var catchUpBytes int64
-	if !isServing {
-		catchUpBytes = s.runCatchUpPasses(scanned, scannedBytes)
+	s.RunPass(pass, func(pending map[build.Org]*roaring.Bitmap) {
+		// No other node can help with a catch-up pass, so most of it runs while this one waits for the last files.
+		if !isServing && len(pending) > 0 {
+			catchUpBytes = s.runCatchUpPass(scanned, pending, scannedBytes)
+		}
+	})
+	catchUpStart := time.Now()
+	for previousBytes := scannedBytes; !isServing && previousBytes > 0; catchUpBytes += previousBytes {
+		previousBytes = s.runCatchUpPass(scanned, nil, previousBytes)
 	}
 	if ctx.Err() == nil {
 		ix.indexer.Logger.Info("finished a scan", "partition", ix.partition, "generation", ix.GetSettings().Name,
@@ -174,17 +181,14 @@ func (s *bulkScan) setBuildMarker(isPresent bool) {
 	}
 }
 
-// runCatchUpPasses indexes what changed during a pass of previousBytes, and returns the size of its own passes.
-// Each must halve the remainder, or else rounds take over, which have the priority of edits.
-func (s *bulkScan) runCatchUpPasses(scanned []*orgIndex, previousBytes int64) (totalBytes int64) {
-	for {
-		pass := s.planPass(scanned, nil, (*orgIndex).listMissingDocuments)
-		if missingBytes := pass.GetBytes(); missingBytes < minCatchUpBytes || missingBytes > previousBytes/2 {
-			return totalBytes
-		}
-		previousBytes = s.RunPass(pass)
-		totalBytes += previousBytes
+// runCatchUpPass indexes what changed during a pass of previousBytes, apart from pending, and returns the size of that. It returns 0
+// and does nothing unless it would halve the remainder. Rounds then take over, which have the priority of edits.
+func (s *bulkScan) runCatchUpPass(scanned []*orgIndex, pending map[build.Org]*roaring.Bitmap, previousBytes int64) int64 {
+	pass := s.planPass(scanned, nil, func(o *orgIndex) build.PlannedOrg { return o.listMissingDocuments(pending[o]) })
+	if missingBytes := pass.GetBytes(); missingBytes < minCatchUpBytes || missingBytes > previousBytes/2 {
+		return 0
 	}
+	return s.RunPass(pass, nil)
 }
 
 // offerFinishedScan is for a restarted replica that has no units left, while others may have. It delays no round.

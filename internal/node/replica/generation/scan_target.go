@@ -3,7 +3,10 @@ package generation
 import (
 	"context"
 	"io"
+	"slices"
 	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/search"
@@ -126,10 +129,13 @@ func (o *orgIndex) FindFile(ordinal catalog.Ordinal) build.File {
 	return file
 }
 
-// listMissingDocuments may be called only before the first round.
-func (o *orgIndex) listMissingDocuments() build.PlannedOrg {
+// listMissingDocuments omits pending, which may be nil. It may be called only before the first round.
+func (o *orgIndex) listMissingDocuments(pending *roaring.Bitmap) build.PlannedOrg {
 	o.mutex.Lock()
 	view, missing := o.takeMissingLocked()
 	o.mutex.Unlock()
+	if pending != nil {
+		missing = slices.DeleteFunc(missing, func(ordinal catalog.Ordinal) bool { return pending.Contains(uint32(ordinal)) })
+	}
 	return build.ListOrdinals(o, view, missing)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -258,6 +259,35 @@ func TestOrganizationIsScannedOnceAllOfItsUnitsAreAttached(t *testing.T) {
 	require.EqualValues(t, scannedOrg.GetView().Size.DocumentCount, view.Index.CountDocuments())
 	require.Equal(t, scannedOrg.GetView().TextRevision, revision)
 	require.False(t, f.index.GetStatus().Built)
+}
+
+func TestReplicaCatchesUpWhileItWaitsForItsLastFiles(t *testing.T) {
+	set := newReplicaSet(t, 2, 200)
+	buildOnReplicas(false, set.replicas[0])
+	late, building := set.replicas[1], newSettings(false)
+	// An attempt that has lost to a local build still keeps its unit from finishing.
+	isReleased := make(chan struct{})
+	releaseCopies := sync.OnceFunc(func() { close(isReleased) })
+	t.Cleanup(releaseCopies)
+	set.damageCopy = func([]byte) error { <-isReleased; return nil }
+	// No unit starts before the edits.
+	freeCopyCount := late.indexer.units.FreeCopyCount.Swap(0)
+	building.Ready = false
+	late.index.SetSettings(building)
+	const addedCount = 20
+	for i := range addedCount {
+		late.applyOperation(storetest.NewPut(org, fmt.Sprint("added", i), 1, strings.Repeat("added token ", 2048), nil))
+	}
+	late.indexer.units.FreeCopyCount.Add(freeCopyCount)
+	countDocuments := func() int {
+		view := late.index.PinIndex(late.catalog.GetOrg(org))
+		defer view.Release()
+		return int(view.Index.CountDocuments())
+	}
+	late.waitUntil("the added documents are indexed", func() bool { return countDocuments() > 0 })
+	require.Equal(t, addedCount, countDocuments())
+	releaseCopies()
+	buildOnReplicas(false, late)
 }
 
 func TestReadersCopyFromEachOther(t *testing.T) {

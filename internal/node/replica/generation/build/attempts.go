@@ -87,6 +87,7 @@ func (s *Scan) startUnit(started *unit) error {
 		a.endSpaceClaim()
 	}
 	s.Capacity.progress.addBytes(started.bytes, 0)
+	close(started.started)
 	s.Target.StartGoroutine(func() {
 		if err := cmp.Or(a.indexUnit(source), spaceErr); err != nil && s.Context.Err() == nil {
 			s.Logger.Warn("a unit of the scan failed and is left to a later pass", "error", err)
@@ -183,7 +184,8 @@ func (a *unitAttempts) obtainFile(source NodeID) (File, error) {
 // It returns 0 after Close. If it returns this node, the caller must end the build that it has reserved.
 func (a *unitAttempts) chooseSource() (source NodeID) {
 	for units := a.Capacity; a.Context.Err() == nil; units.waitForCapacity() {
-		if source == 0 && (!a.unit.isShared || !fault.IsInjected(fault.StarveWorkers)) && units.reserveBuild() {
+		mayClaim := !a.unit.isShared || !units.hasSendBacklog() && !fault.IsInjected(fault.StarveWorkers)
+		if source == 0 && mayClaim && units.reserveBuild() {
 			if source = a.findBuilder(a.unit, a.self, 0); source == a.self {
 				return source
 			}

@@ -73,9 +73,6 @@ func GetClaimLimit(workerCount int) int { return workerCount/4 + 1 }
 
 // reserveBuild reports whether a worker will soon need another unit. If so, the caller must call endBuild.
 func (c *Capacity) reserveBuild() bool {
-	if c.hasSendBacklog() {
-		return false
-	}
 	workerCount := c.getWorkerCount()
 	for count := c.BuildCount.Load(); count < int64(workerCount+GetClaimLimit(workerCount)); count = c.BuildCount.Load() {
 		if c.BuildCount.CompareAndSwap(count, count+1) {

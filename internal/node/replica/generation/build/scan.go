@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -105,12 +107,13 @@ type unit struct {
 	delegatedParts atomic.Pointer[[]unitPart]
 
 	// file is valid once obtained is closed. It is nil if the unit was skipped or has failed.
-	file               File
-	obtained, finished chan struct{}
+	file File
+	// started is closed once the unit has a builder, and finished once the Target has its file.
+	started, obtained, finished chan struct{}
 }
 
 func newUnit(id UnitID) *unit {
-	return &unit{id: id, obtained: make(chan struct{}), finished: make(chan struct{})}
+	return &unit{id: id, started: make(chan struct{}), obtained: make(chan struct{}), finished: make(chan struct{})}
 }
 
 // Pass is a list of units, the largest first. The zero value is empty.
@@ -194,20 +197,51 @@ func (s *Scan) HasAttachedUnits(org Org) bool {
 	return len(s.orgUnits[org]) > 0 && !slices.ContainsFunc(s.orgUnits[org], func(u *unit) bool { return !u.isAttached.Load() })
 }
 
-// RunPass returns the cost of pass, once each unit is built, copied or given up.
-func (s *Scan) RunPass(pass *Pass) int64 {
+// RunPass returns the cost of pass, once each unit is built, copied or given up. Once each has a builder, the workers may have
+// nothing to do. It then calls onStarted, unless that is nil, with the documents of the unfinished units.
+func (s *Scan) RunPass(pass *Pass, onStarted func(pending map[Org]*roaring.Bitmap)) int64 {
 	s.Capacity.recordBuild(0, 0) // Idle workers were not starved.
 	defer s.Capacity.progress.startPass(pass.GetBytes())()
+	parts := make([][]unitPart, len(pass.units))
 	for i, cost := range computeUnitCosts(pass.units) {
+		parts[i] = pass.units[i].parts
 		s.submitUnit(pass.units[i], cost)
 	}
+	if s.waitForUnits(pass, func(u *unit) chan struct{} { return u.started }); onStarted != nil {
+		onStarted(listPendingDocuments(pass.units, parts))
+	}
+	s.waitForUnits(pass, func(u *unit) chan struct{} { return u.finished })
+	return pass.GetBytes()
+}
+
+func (s *Scan) waitForUnits(pass *Pass, getEvent func(*unit) chan struct{}) {
 	for _, awaited := range pass.units {
 		select {
-		case <-awaited.finished:
+		case <-getEvent(awaited):
 		case <-s.Context.Done():
 		}
 	}
-	return pass.GetBytes()
+}
+
+// listPendingDocuments takes the parts of each of units, which a unit drops before it has finished.
+func listPendingDocuments(units []*unit, parts [][]unitPart) map[Org]*roaring.Bitmap {
+	pending := map[Org]*roaring.Bitmap{}
+	for i, listed := range units {
+		select {
+		case <-listed.finished:
+			continue
+		default:
+		}
+		for _, part := range parts[i] {
+			if pending[part.org] == nil {
+				pending[part.org] = roaring.New()
+			}
+			for _, ordinal := range part.ordinals {
+				pending[part.org].Add(uint32(ordinal))
+			}
+		}
+	}
+	return pending
 }
 
 // CountUnits returns the number of published units that this replica has indexed itself, of those with a file, and of all.
