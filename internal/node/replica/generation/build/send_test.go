@@ -2,14 +2,15 @@ package build
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestSendBacklogCountsRecentFilesThatNoReceiverHas(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		c := NewCapacity(func() int { return 8 }, 8)
 		for range c.maxUnsentCount {
 			requested := &unit{}
