@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -127,58 +128,61 @@ func (m *merger) copyDocuments(inputs []MergeInput, sources []*mergeSource) {
 // inputs of a tiered merge.
 func (m *merger) mergeTerms(sources []*mergeSource) {
 	sources = slices.DeleteFunc(sources, func(source *mergeSource) bool { return !source.terms.advance() })
-	lowest := make([]*mergeSource, 0, len(sources))
+	lowest, prefixes := make([]int, len(sources)), make([]uint64, len(sources))
+	for i, source := range sources {
+		prefixes[i] = source.terms.prefix
+	}
 	for len(sources) > 0 {
-		lowest = findLowestTerm(sources, lowest[:0])
+		lowest = findLowestTerm(sources, prefixes, lowest[:len(sources)])
 		m.positions = m.positions[:0]
-		for _, source := range lowest {
-			m.copyPositions(source)
+		for _, index := range lowest {
+			m.copyPositions(sources[index])
 		}
 		if positions := m.positions; len(positions) > 0 {
 			if m.isReordered {
 				positions = m.sorter.sortPositions(positions)
 			}
-			m.writer.addTerm(lowest[0].terms.getTerm(), positions)
+			m.writer.addTerm(sources[lowest[0]].terms.getTerm(), positions)
 		}
-		for _, source := range lowest {
-			if !source.terms.advance() {
-				index := slices.Index(sources, source)
-				sources = slices.Delete(sources, index, index+1)
+		for _, index := range slices.Backward(lowest) {
+			if terms := &sources[index].terms; terms.advance() {
+				prefixes[index] = terms.prefix
+			} else {
+				sources, prefixes = slices.Delete(sources, index, index+1), slices.Delete(prefixes, index, index+1)
 			}
 		}
 	}
 }
 
-// findLowestTerm appends to the empty slice lowest the sources whose current term is the lowest.
-func findLowestTerm(sources, lowest []*mergeSource) []*mergeSource {
-	prefix := sources[0].terms.prefix
-	for _, source := range sources[1:] {
-		prefix = min(prefix, source.terms.prefix)
+// findLowestTerm returns the indexes of the sources whose current term is the lowest, in buffer. prefixes has those of the terms.
+func findLowestTerm(sources []*mergeSource, prefixes []uint64, buffer []int) []int {
+	lowestPrefix, count := slices.Min(prefixes), 0
+	for index, prefix := range prefixes {
+		// No branch depends on which sources have the prefix.
+		_, isAbove := bits.Sub64(lowestPrefix, prefix, 0)
+		buffer[count], count = index, count+1-int(isAbove)
 	}
-	for _, source := range sources {
-		if source.terms.prefix != prefix {
-			continue
+	lowest := buffer[:1]
+	for _, index := range buffer[1:count] {
+		if order := bytes.Compare(sources[index].terms.getTerm(), sources[lowest[0]].terms.getTerm()); order < 0 {
+			lowest = append(lowest[:0], index)
+		} else if order == 0 {
+			lowest = append(lowest, index)
 		}
-		if len(lowest) > 0 {
-			order := bytes.Compare(source.terms.getTerm(), lowest[0].terms.getTerm())
-			if order > 0 {
-				continue
-			}
-			if order < 0 {
-				lowest = lowest[:0]
-			}
-		}
-		lowest = append(lowest, source)
 	}
 	return lowest
 }
 
 // copyPositions appends the remaining positions of the source's current term to m.positions.
 func (m *merger) copyPositions(source *mergeSource) {
-	var postings Postings
-	postings.Reset(source.segment, source.terms.location)
 	count := len(m.positions)
-	m.positions = postings.AppendRange(m.positions, 0, source.segment.GetPositionCount())
+	if position, isSingle := source.segment.readSinglePosition(source.terms.location); isSingle {
+		m.positions = append(m.positions, position)
+	} else {
+		var postings Postings
+		postings.ReadHeader(source.segment, source.terms.location)
+		m.positions = postings.AppendRange(m.positions, 0, source.segment.GetPositionCount())
+	}
 	added := m.positions[count:]
 	if !source.hasDeletes && !m.isReordered {
 		for i, delta := 0, source.positionDeltas[0]; i < len(added); i++ {

@@ -42,7 +42,13 @@ func (w *writer) getPostingsOffset() int {
 
 // addTerm appends a term with its increasing positions.
 func (w *writer) addTerm(text []byte, positions []uint32) {
-	location, combinedImpact := w.postings.addTerm(positions)
+	location, combinedImpact, isAdded := Term(0), byte(0), false
+	if len(positions) == 1 {
+		location, combinedImpact, isAdded = w.postings.tryAddSinglePosition(positions[0])
+	}
+	if !isAdded {
+		location, combinedImpact = w.postings.addTerm(positions)
+	}
 	w.dictionary.addTerm(text, location, combinedImpact)
 }
 
