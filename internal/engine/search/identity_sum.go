@@ -26,7 +26,7 @@ type segmentSum struct {
 type IdentityHash func(ordinal Ordinal, keyHash, textTimestamp uint64) uint64
 
 // SumIdentities returns the sum of hash over the live documents of view. isValid is false if a segment is damaged, or has key hashes
-// that are not those of its IDs. It calls pause between batches of documents, outside any read.
+// that are not those of its IDs. It calls pause once for each document, outside any read.
 func (s *IdentitySummer) SumIdentities(view *View, hash IdentityHash, pause func()) (sum uint64, isValid bool) {
 	previous := s.sums
 	if view != s.view {
@@ -65,7 +65,18 @@ func (s *snapshot) sumDocuments(count int, selectDocument func(index int) (docum
 				}
 			}
 		}) == nil
-		pause()
+		for range min(documentBatchSize, count-start) {
+			pause()
+		}
 	}
 	return sum
+}
+
+// FindIdentity returns zeros if ordinal has no live document in v, if that is unreadable, or if the index has moved it since.
+func (v *View) FindIdentity(ordinal Ordinal) (keyHash, textTimestamp uint64) {
+	if address, found := v.locateDocument(ordinal); found {
+		source, document := v.sources[address>>32], int(uint32(address))
+		_ = source.ReadTable(func() { keyHash, textTimestamp = source.GetKeyHash(document), source.GetTextTimestamp(document) }) // An error leaves zeros.
+	}
+	return keyHash, textTimestamp
 }

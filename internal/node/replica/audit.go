@@ -43,6 +43,8 @@ type audit struct {
 	documentCount          uint64
 	isCatalogDamaged       bool
 	yielder                pressure.Yielder
+	// pause is called for each document of the catalog and the indexes.
+	pause func()
 	// segmentDamage voids the result. The comparison continues, so that one audit finds all damaged segments.
 	segmentDamage error
 }
@@ -77,9 +79,13 @@ func (a *audit) compareAll(ctx context.Context) (err error) {
 }
 
 func (a *audit) compareDigests(ctx context.Context) error {
-	summary, isFullScan, err := (summarizer{a.snapshot, a.state, &a.yielder, a.registers}).summarizeStore(ctx, a.summary)
+	summary, isFullScan, err := (summarizer{a.snapshot, a.state, skipPause, a.yielder.Yield, a.registers}).summarizeStore(ctx, a.summary)
 	if err != nil {
 		return err
+	}
+	// A whole cluster waits for a gate. Its few milliseconds would take seconds if they yielded on a saturated node.
+	if a.pause = skipPause; isFullScan {
+		a.pause = a.yielder.Yield
 	}
 	a.summary, a.permissionsDigest, a.documentCount = summary, summary.permissionsDigest, summary.liveCount
 	stored := maps.Clone(summary.orgs)
@@ -92,7 +98,7 @@ func (a *audit) compareDigests(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		enforced[name], differingIndexes[name] = summary.memory.compareOrg(a.state, name, a.getView(name), a.listIndexes(name), &a.yielder)
+		enforced[name], differingIndexes[name] = summary.memory.compareOrg(a.state, name, a.getView(name), a.listIndexes(name), a.pause)
 		if enforced[name] != expected && !isFullScan {
 			// Only rows that were read at the record may fail an audit.
 			a.summary = nil
@@ -113,6 +119,8 @@ func (a *audit) compareDigests(ctx context.Context) error {
 	}
 	return cmp.Or(ctx.Err(), a.segmentDamage)
 }
+
+func skipPause() {}
 
 func (a *audit) getView(org string) *catalog.View {
 	return cmp.Or(a.views[org], catalog.GetEmptyView())
@@ -205,7 +213,7 @@ func (a *audit) compareGeneration(ctx context.Context, name string, index *searc
 	// The current view is taken after the index, so whatever has left the index is changed in it.
 	current := org.GetView()
 	for ordinal := range view.GetOrdinalCount() {
-		if a.yielder.Yield(); seen.Test(uint(ordinal)) {
+		if a.pause(); seen.Test(uint(ordinal)) {
 			keyHash, timestamp := view.GetIdentity(ordinal)
 			sum -= catalog.HashIdentity(ordinal, keyHash, timestamp)
 			continue
@@ -227,7 +235,7 @@ func (a *audit) compareGeneration(ctx context.Context, name string, index *searc
 func (a *audit) listUnchangedDocuments(ctx context.Context, index *search.View) iter.Seq[search.Document] {
 	return func(yield func(search.Document) bool) {
 		for indexed := range index.GetDocuments() {
-			if a.yielder.Yield(); ctx.Err() != nil || keyspace.Timestamp(indexed.TextTimestamp) <= a.state.clock && !yield(indexed) {
+			if a.pause(); ctx.Err() != nil || keyspace.Timestamp(indexed.TextTimestamp) <= a.state.clock && !yield(indexed) {
 				return
 			}
 		}

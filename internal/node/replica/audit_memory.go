@@ -1,17 +1,18 @@
 package replica
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/engine/search"
-	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
 )
+
+// maxIndexAttempts covers a round that moves a changed document between the pinning of an index and its lookup.
+const maxIndexAttempts = 3
 
 // memorySummary is to a replica's catalog and indexes what storeSummary is to its rows. It retains their last views, which
 // differ more and more from the current ones, so it must be either updated or cleared. The zero value is empty.
@@ -33,7 +34,7 @@ func (m *memorySummary) clearOrgs() {
 }
 
 // compareOrg returns the digests of view, which is from current, and those of indexes that may differ from it. It forgets all other indexes.
-func (m *memorySummary) compareOrg(current *state, name string, view *catalog.View, indexes []*generation.Index, yielder *pressure.Yielder,
+func (m *memorySummary) compareOrg(current *state, name string, view *catalog.View, indexes []*generation.Index, pause func(),
 ) (digests catalog.Digests, differing []*generation.Index) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -45,40 +46,41 @@ func (m *memorySummary) compareOrg(current *state, name string, view *catalog.Vi
 	}
 	summary, org := m.orgs[name], current.catalog.GetOrg(name)
 	maps.DeleteFunc(summary.summers, func(index *generation.Index, _ *search.IdentitySummer) bool { return !slices.Contains(indexes, index) })
-	if digests = summary.digester.DigestView(view, yielder); org == nil {
+	if digests = summary.digester.DigestView(view, pause); org == nil {
 		return digests, nil
 	}
 	for _, index := range indexes {
 		if summary.summers[index] == nil {
 			summary.summers[index] = &search.IdentitySummer{}
 		}
-		pinned := index.PinIndex(org)
-		sum, isValid := summary.summers[index].SumIdentities(pinned.Index, hashIndexedIdentity, yielder.YieldAfterLongStep)
-		pinned.Release()
-		// The current view is taken after the index, so whatever has left the index is changed in it.
-		laterSum, areLater := sumLaterChanges(current.clock, view, cmp.Or(pinned.Catalog, view), org.GetView())
-		if !isValid || !areLater || sum != summary.digester.GetIdentitySum()+laterSum {
+		if !summary.matchesIndex(index, org, view, current.clock, pause) {
 			differing = append(differing, index)
 		}
 	}
 	return digests, differing
 }
 
-// sumLaterChanges returns the identity sum of indexed minus that of view, which is at clock. areLater is false unless each
-// difference is a text from after clock, or the absence of one that is not in latest either.
-func sumLaterChanges(clock keyspace.Timestamp, view, indexed, latest *catalog.View) (sum uint64, areLater bool) {
-	for ordinal := range view.ListChangedOrdinals(indexed) {
-		hash, timestamp := view.GetIdentity(ordinal)
-		indexedHash, indexedTimestamp := indexed.GetIdentity(ordinal)
-		if hash == indexedHash && timestamp == indexedTimestamp {
-			continue
+// matchesIndex compares index with view, which is at clock and is the last one of s.digester. A document that has changed since
+// may be absent from the index, or have a later text there.
+func (s *orgSummary) matchesIndex(index *generation.Index, org *catalog.Org, view *catalog.View, clock keyspace.Timestamp, pause func()) bool {
+	for range maxIndexAttempts {
+		pinned := index.PinIndex(org)
+		// The latest view is taken after the index, so whatever has left the index is changed in it.
+		latest, expected := org.GetView(), s.digester.GetIdentitySum()
+		for ordinal := range view.ListChangedOrdinals(latest) {
+			hash, timestamp := view.GetIdentity(ordinal)
+			_, latestTimestamp := latest.GetIdentity(ordinal)
+			indexedHash, indexedTimestamp := pinned.Index.FindIdentity(search.Ordinal(ordinal))
+			if indexed := keyspace.Timestamp(indexedTimestamp); latestTimestamp != timestamp && (indexed == 0 || indexed > clock) {
+				expected += catalog.HashIdentity(ordinal, indexedHash, indexed) - catalog.HashIdentity(ordinal, hash, timestamp)
+			}
 		}
-		if _, latestTimestamp := latest.GetIdentity(ordinal); indexedTimestamp != 0 && indexedTimestamp <= clock || timestamp != 0 && timestamp == latestTimestamp {
-			return 0, false
+		sum, isValid := s.summers[index].SumIdentities(pinned.Index, hashIndexedIdentity, pause)
+		if pinned.Release(); sum == expected || latest.TextRevision == view.TextRevision {
+			return isValid && sum == expected
 		}
-		sum += catalog.HashIdentity(ordinal, indexedHash, indexedTimestamp) - catalog.HashIdentity(ordinal, hash, timestamp)
 	}
-	return sum, true
+	return false
 }
 
 func hashIndexedIdentity(ordinal search.Ordinal, keyHash, textTimestamp uint64) uint64 {

@@ -10,14 +10,13 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
 const (
-	// rowsPerBucket balances the memory of a summary, about 4 bytes a row, and the scan of a bucket after a write.
-	rowsPerBucket = 32
+	// rowsPerBucket balances the memory of a summary, about 8 bytes a row, and the scan of a bucket after a write.
+	rowsPerBucket = 16
 	// maxSummaryAge bounds how long a gate overlooks a row, a catalog entry or a segment's table that has changed without a write.
 	maxSummaryAge = DefaultAuditInterval
 )
@@ -132,7 +131,8 @@ func (w *bucketWriter) flushBucket() {
 type summarizer struct {
 	snapshot *store.Snapshot
 	state    *state
-	yielder  *pressure.Yielder
+	// pauseInUpdate or pauseInFullScan is called for each row.
+	pauseInUpdate, pauseInFullScan func()
 	// registers, unless it is nil, receives every row that is read.
 	registers *registerDigest
 }
@@ -147,22 +147,22 @@ func (s summarizer) summarizeStore(ctx context.Context, previous *storeSummary) 
 		if isComplete {
 			next = new(*previous)
 			next.clock, next.buckets, next.orgs = s.state.clock, previous.buckets.Copy(), maps.Clone(previous.orgs)
-			return next, false, s.replaceBuckets(ctx, next, changed)
+			return next, false, s.replaceBuckets(ctx, next, changed, s.pauseInUpdate)
 		}
 	}
 	next = newStoreSummary(s.state)
-	return next, true, s.replaceBuckets(ctx, next, []store.RowKey{store.MinRowKey})
+	return next, true, s.replaceBuckets(ctx, next, []store.RowKey{store.MinRowKey}, s.pauseInFullScan)
 }
 
 // replaceBuckets reads the buckets of the ascending changed keys again.
-func (s summarizer) replaceBuckets(ctx context.Context, summary *storeSummary, changed []store.RowKey) error {
+func (s summarizer) replaceBuckets(ctx context.Context, summary *storeSummary, changed []store.RowKey, pause func()) error {
 	writer := bucketWriter{summary: summary}
 	scanner, err := s.snapshot.NewRowScanner(s.state.keys, func(document store.Document) error {
-		s.yielder.Yield()
+		pause()
 		s.registers.addDocument(document, writer.addDocument(document))
 		return ctx.Err()
 	}, func(membership store.Membership) error {
-		s.yielder.Yield()
+		pause()
 		s.registers.addMembership(membership, writer.addMembership(membership))
 		return ctx.Err()
 	})

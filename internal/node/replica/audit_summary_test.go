@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -12,7 +13,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/search"
-	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/composite"
@@ -44,7 +44,7 @@ func TestAdvancedSummaryEqualsAFullScan(t *testing.T) {
 			snapshot := writer.NewSnapshot(storetest.Partition)
 			stored, _, err := snapshot.GetPartition(storetest.Partition)
 			require.NoError(t, err)
-			reader := summarizer{snapshot: snapshot, state: &state{keys: keyspace.DecodeRange(stored.Range), clock: keyspace.Timestamp(stored.Clock)}}
+			reader := summarizer{snapshot: snapshot, pauseInUpdate: skipPause, pauseInFullScan: skipPause, state: &state{keys: keyspace.DecodeRange(stored.Range), clock: keyspace.Timestamp(stored.Clock)}}
 			expected, _, err := reader.summarizeStore(t.Context(), nil)
 			require.NoError(t, err)
 			var isFullScan bool
@@ -63,14 +63,15 @@ func TestAdvancedSummaryEqualsAFullScan(t *testing.T) {
 func startGateSummary(t *testing.T) (splitNode, *replica) {
 	n := openSplitNode(t, t.TempDir())
 	r := n.loadParent(200)
-	require.NoError(t, r.updateSummary(t.Context()))
+	require.NoError(t, r.updateSummary(t.Context(), skipPause))
 	require.Nil(t, r.summary.Load(), "no gate is expected")
 	configuration := r.state.Load().configuration.CloneVT()
 	candidate := configuration.Generations[0].CloneVT()
 	candidate.Id, candidate.Ready = 2, false
 	configuration.Revision, configuration.Generations = 2, append(configuration.Generations, candidate)
 	n.applyRecord(r, &pb.Record{Configuration: configuration})
-	require.NoError(t, r.updateSummary(t.Context()))
+	require.Eventually(t, r.state.Load().expectsGate, time.Minute, time.Millisecond)
+	require.NoError(t, r.updateSummary(t.Context(), skipPause))
 	require.NotNil(t, r.summary.Load())
 	return n, r
 }
@@ -109,7 +110,7 @@ func TestExpiredSummaryIsReplacedByAFullScan(t *testing.T) {
 	_, r := startGateSummary(t)
 	expired := r.summary.Load()
 	expired.scanTime, expired.liveCount = expired.scanTime.Add(-maxSummaryAge), 0
-	require.NoError(t, r.updateSummary(t.Context()))
+	require.NoError(t, r.updateSummary(t.Context(), skipPause))
 	require.EqualValues(t, 200, r.summary.Load().liveCount)
 }
 
@@ -151,7 +152,7 @@ func TestAuditFindsWhatAnIndexLostOrMissedAfterTheSummary(t *testing.T) {
 	} {
 		n, r := startGateSummary(t)
 		n.countIndexedDocuments(r)
-		require.NoError(t, r.updateSummary(t.Context()))
+		require.NoError(t, r.updateSummary(t.Context(), skipPause))
 		setPaused(n, r, true)
 		g, org := r.state.Load().generations[1], r.state.Load().catalog.GetOrg(splitOrg)
 		if operation != nil {
@@ -178,9 +179,17 @@ func TestSumsMatchAnIndexThatIsAheadOfTheRecord(t *testing.T) {
 		}})
 		n.countIndexedDocuments(r)
 		indexes := []*generation.Index{audit.state.generations[1].GetIndex(splitOrg)}
-		_, differing := audit.summary.memory.compareOrg(audit.state, splitOrg, audit.views[splitOrg], indexes, &pressure.Yielder{})
+		_, differing := audit.summary.memory.compareOrg(audit.state, splitOrg, audit.views[splitOrg], indexes, skipPause)
 		require.Empty(t, differing, "version=%d", version)
 	}
+	// The index has one of two later edits, and so equals no view.
+	audit := captureAudit(t, r)
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewPut(splitOrg, "60", 9, "indexed", nil)}})
+	n.countIndexedDocuments(r)
+	setPaused(n, r, true)
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewPut(splitOrg, "61", 9, "pending", nil)}})
+	_, differing := audit.summary.memory.compareOrg(audit.state, splitOrg, audit.views[splitOrg], []*generation.Index{audit.state.generations[1].GetIndex(splitOrg)}, skipPause)
+	require.Empty(t, differing)
 }
 
 func TestViewsAreRetainedOnlyWhileAGateIsLikely(t *testing.T) {
@@ -190,7 +199,7 @@ func TestViewsAreRetainedOnlyWhileAGateIsLikely(t *testing.T) {
 		configuration.Revision, configuration.Generations[1].RequiredTimestamp = configuration.Revision+1, 1
 		configuration.Route = &pb.Route{Epoch: configuration.Revision, ActiveGenerationId: activeID, PreviousGenerationId: previousID}
 		n.applyRecord(r, &pb.Record{Configuration: configuration})
-		require.NoError(t, r.updateSummary(t.Context()))
+		require.NoError(t, r.updateSummary(t.Context(), skipPause))
 	}
 	require.NotEmpty(t, r.summary.Load().memory.orgs)
 	setRoute(2, 1)

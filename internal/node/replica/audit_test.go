@@ -117,7 +117,7 @@ func TestCanceledAuditEndsWithinTheStoreAndWithinAGeneration(t *testing.T) {
 	current := r.state.Load()
 	captured := r.captureCheckpoint(1, current)
 	defer captured.closeSnapshot()
-	canceled := &audit{checkpoint: captured, registers: &registerDigest{}}
+	canceled := &audit{checkpoint: captured, registers: &registerDigest{}, pause: skipPause}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, canceled.compareAll(ctx), context.Canceled)

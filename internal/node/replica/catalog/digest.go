@@ -134,4 +134,4 @@ func (v *View) DigestACLs(yield func(Entry, Digest) bool) {
 }
 
 // ComputeDigests summarizes what queries enforce, from the entries themselves.
-func (v *View) ComputeDigests() Digests { return new(Digester).DigestView(v, nil) }
+func (v *View) ComputeDigests() Digests { return new(Digester).DigestView(v, func() {}) }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
-	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
 // Digester computes the digests of one organization's views, each from its differences to the previous one. It finds those by
@@ -35,7 +34,8 @@ func HashIdentity(ordinal Ordinal, documentHash uint64, textTimestamp keyspace.T
 func (d *Digester) GetIdentitySum() uint64 { return d.identitySum }
 
 // DigestView returns the digests of next, which may be earlier than the previous view. d retains it until the next call.
-func (d *Digester) DigestView(next *View, yielder *pressure.Yielder) Digests {
+// It calls pause for each document and membership that it reads.
+func (d *Digester) DigestView(next *View, pause func()) Digests {
 	if next == d.view {
 		return d.digests
 	}
@@ -45,11 +45,11 @@ func (d *Digester) DigestView(next *View, yielder *pressure.Yielder) Digests {
 	addChanges := func(view *View, sign uint64) {
 		d.hasher.names = &view.principals
 		for ordinal := range previous.ListChangedOrdinals(next) {
-			yielder.Yield()
+			pause()
 			d.addDocument(view, ordinal, sign)
 		}
-		d.addMembers(view, &view.memberships, openMembers, &d.openWide, sign, yielder)
-		d.addMembers(view, view.getClosedMemberships(), closedMembers, &d.closedWide, sign, yielder)
+		d.addMembers(view, &view.memberships, openMembers, &d.openWide, sign, pause)
+		d.addMembers(view, view.getClosedMemberships(), closedMembers, &d.closedWide, sign, pause)
 	}
 	if d.view != nil {
 		addChanges(previous, ^uint64(0))
@@ -59,7 +59,7 @@ func (d *Digester) DigestView(next *View, yielder *pressure.Yielder) Digests {
 			} else if d.useCounts[id] != 0 {
 				// The ID has another name in documents or memberships that have not changed.
 				*d = Digester{}
-				return d.DigestView(next, yielder)
+				return d.DigestView(next, pause)
 			}
 			d.hasher.hashes[id] = 0
 		}
@@ -86,12 +86,12 @@ func (d *Digester) addDocument(view *View, ordinal Ordinal, sign uint64) {
 
 // addMembers also records in wide which of members have descendants in memberships.
 func (d *Digester) addMembers(view *View, memberships *membershipView, members []principalID, wide *map[principalID]bool, sign uint64,
-	yielder *pressure.Yielder,
+	pause func(),
 ) {
 	names, areClosed := &view.principals, memberships != &view.memberships
 	for _, member := range members {
 		for group := range memberships.listGroups(member) {
-			yielder.Yield()
+			pause()
 			d.digests.Memberships += Digest(sign) * digestMembership(view.org.Hash, string(names.getName(member)), string(names.getName(group)), areClosed)
 			d.useCounts[member] += uint32(sign)
 			d.useCounts[group] += uint32(sign)

@@ -11,7 +11,7 @@ import (
 
 func requireFreshDigests(t *testing.T, digester *Digester, view *View) {
 	var fresh Digester
-	require.Equal(t, fresh.DigestView(view, nil), digester.DigestView(view, nil))
+	require.Equal(t, fresh.DigestView(view, func() {}), digester.DigestView(view, func() {}))
 	require.Equal(t, fresh.GetIdentitySum(), digester.GetIdentitySum())
 }
 
@@ -56,10 +56,10 @@ func TestDigesterFindsDamageThatNoWriteAccompanies(t *testing.T) {
 		}
 		var digester Digester
 		org := writer.GetOrgs()[0]
-		intact := digester.DigestView(org.GetView(), nil)
+		intact := digester.DigestView(org.GetView(), func() {})
 		damage(org)
 		org.view = nil
-		require.NotEqual(t, intact, digester.DigestView(org.GetView(), nil), name)
+		require.NotEqual(t, intact, digester.DigestView(org.GetView(), func() {}), name)
 		requireFreshDigests(t, &digester, org.GetView())
 	}
 }

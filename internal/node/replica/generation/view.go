@@ -143,14 +143,13 @@ func (o *orgIndex) pinStaleView(documents *catalog.View) (View, error) {
 	return View{Catalog: documents, Index: index, IsStale: true, Lag: lag}, nil
 }
 
-// PinIndex returns a view with an organization's index as it is now. Its catalog is nil unless the index is known to hold exactly those documents.
+// PinIndex returns a view with an organization's index as it is now, and no catalog.
 func (ix *Index) PinIndex(org *catalog.Org) View {
 	o, files := ix.getOrgIndex(org), ix.files.pinFiles()
 	// A round advances the watermark and then publishes its index, both under the mutex.
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	published := o.published.Load()
-	return View{Catalog: published.exactView, Index: published.index, files: files}
+	return View{Index: o.published.Load().index, files: files}
 }
 
 // WaitForWatermark returns when an organization's changes up to timestamp are indexed, at once if
