@@ -153,7 +153,7 @@ func TestUserWithManyGroupsIsResolvedOnlyInASlot(t *testing.T) {
 	n.applyRecord(r, record)
 	// An organization gets one slot of one core.
 	n.readService.readLimiter = query.NewLimiter(1, isNeverPaging)
-	server := query.NewServer(query.Config{Source: n, Limiter: n.readService.readLimiter, Metrics: query.NewMetrics(nil), IsPaging: isNeverPaging})
+	server := query.NewServer(query.Config{Source: n, Limiter: n.readService.readLimiter, Metrics: query.NewMetrics(nil)})
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.NoError(t, n.readService.readLimiter.RunResolution(t.Context(), r.state.Load().catalog.GetView(splitOrg), splitOrg, "many", func() {

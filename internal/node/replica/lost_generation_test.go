@@ -69,7 +69,7 @@ func TestRepeatedGenerationIDDoesNotReuseTheLostIndex(t *testing.T) {
 			directory := t.TempDir()
 			n := openSplitNode(t, directory)
 			r := n.loadParent(100)
-			server := query.NewServer(query.Config{Source: n, Store: n.store, Limiter: n.readService.readLimiter, Metrics: query.NewMetrics(nil), IsPaging: isNeverPaging})
+			server := query.NewServer(query.Config{Source: n, Store: n.store, Limiter: n.readService.readLimiter, Metrics: query.NewMetrics(nil)})
 			buildRecord := func(revision uint64, uuid byte, scheme string) *pb.Record {
 				configuration := r.state.Load().configuration.CloneVT()
 				configuration.Revision, configuration.LastGenerationId = revision, 2

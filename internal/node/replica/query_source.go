@@ -18,7 +18,7 @@ import (
 func (s *Service) NewQueryServer(metrics *query.Metrics, isRecovering func() bool) *query.Server {
 	return query.NewServer(query.Config{
 		Source: s, DescribeWitness: s.describeWitness, Store: s.store, Metrics: metrics, RecordWait: s.config.Pressure.RecordSearch,
-		Limiter: s.readService.readLimiter, IsRecovering: isRecovering, IsPaging: s.config.Pressure.IsPaging,
+		Limiter: s.readService.readLimiter, IsRecovering: isRecovering,
 	})
 }
 

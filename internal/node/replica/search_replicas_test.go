@@ -27,7 +27,7 @@ func (n splitNode) ReadReplicas(_ context.Context, reads []*pb.PartitionRead, _ 
 }
 
 func (n splitNode) newQueryServer(isPaging func() bool) *query.Server {
-	return query.NewServer(query.Config{Source: n, Store: n.store, Limiter: query.NewLimiter(2, isPaging), Metrics: query.NewMetrics(nil), IsPaging: isPaging})
+	return query.NewServer(query.Config{Source: n, Store: n.store, Limiter: query.NewLimiter(2, isPaging), Metrics: query.NewMetrics(nil)})
 }
 
 func isNeverPaging() bool { return false }

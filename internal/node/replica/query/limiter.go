@@ -23,7 +23,7 @@ type Limiter struct {
 	replies, lookups *admission.Limiter
 }
 
-// NewLimiter returns an idle Limiter. isPaging is Config.IsPaging.
+// NewLimiter returns an idle Limiter. isPaging reports whether searches have recently read their indexes from the disk.
 func NewLimiter(coreCount int, isPaging func() bool) *Limiter {
 	return &Limiter{scheduler: newScheduler(coreCount, isPaging), replies: admission.NewLimiter(admission.Config{
 		Refusal:  "the node has no capacity for further large responses",

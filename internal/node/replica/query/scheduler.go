@@ -23,6 +23,8 @@ const (
 	maxSlotWait = 500 * time.Millisecond
 	// maxTicketsPerCore bounds an organization's searches.
 	maxTicketsPerCore = 128
+	// maxBlockedPerCore bounds the threads that wait for the disk without a slot.
+	maxBlockedPerCore = 8
 )
 
 var errNoSlot = apierror.New(apierror.Overloaded, "the node has no capacity for further queries")
@@ -39,9 +41,9 @@ type scheduler struct {
 	// mutex guards the fields below, and those of orgShare.
 	mutex sync.Mutex
 	// orgs holds the organizations that have a ticket, and waiting those of them that have a waiter.
-	orgs         map[string]*orgShare
-	waiting      []*orgShare
-	runningCount int
+	orgs                       map[string]*orgShare
+	waiting                    []*orgShare
+	runningCount, blockedCount int
 	// virtualTime is the greatest usedTime with which an organization got a slot. A new one starts there, so idleness earns no credit.
 	virtualTime time.Duration
 	meter       balance.LoadMeter
@@ -224,8 +226,35 @@ func (t *ticket) yieldSlot(ctx context.Context) error {
 	s := t.scheduler
 	s.mutex.Lock()
 	s.endSliceLocked(t)
-	isRunning := s.requestSlotLocked(t)
+	return t.resumeAndUnlock(ctx)
+}
+
+// runWithoutSlot calls wait, which blocks on the disk, and lets another search use the slot meanwhile. The ticket must hold
+// no buffers of a search. It fails only if ctx ends.
+func (t *ticket) runWithoutSlot(ctx context.Context, wait func()) error {
+	s := t.scheduler
+	s.mutex.Lock()
+	if s.blockedCount >= maxBlockedPerCore*s.coreCount {
+		s.mutex.Unlock()
+		wait()
+		return ctx.Err()
+	}
+	s.endSliceLocked(t)
+	s.blockedCount, t.org.startedCount = s.blockedCount+1, t.org.startedCount-1
+	s.grantSlotsLocked()
 	s.mutex.Unlock()
+	start := time.Now()
+	wait()
+	s.mutex.Lock()
+	// That time is no wait for a slot.
+	s.blockedCount, t.org.startedCount, t.creationTime = s.blockedCount-1, t.org.startedCount+1, t.creationTime.Add(time.Since(start))
+	return t.resumeAndUnlock(ctx)
+}
+
+// resumeAndUnlock waits for the next time slice.
+func (t *ticket) resumeAndUnlock(ctx context.Context) error {
+	isRunning := t.scheduler.requestSlotLocked(t)
+	t.scheduler.mutex.Unlock()
 	if !isRunning {
 		select {
 		case <-t.granted:

@@ -256,3 +256,37 @@ func TestOverloadRefusesOnlyLongQueries(t *testing.T) {
 		require.LessOrEqual(t, refusedCount.Load(), int64(176))
 	})
 }
+
+func TestSearchesThatWaitForTheDiskLeaveTheirSlotsToOthers(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		const readDuration = 100 * time.Millisecond
+		s := newTestScheduler()
+		var clients sync.WaitGroup
+		startReads := func(count int) {
+			for range count {
+				clients.Go(func() {
+					ticket, err := s.acquireSlot(t.Context(), "org", false)
+					if assert.NoError(t, err) {
+						defer ticket.release()
+						assert.NoError(t, ticket.runWithoutSlot(t.Context(), func() { time.Sleep(readDuration) }))
+						assert.True(t, ticket.isRunning)
+						assert.Less(t, ticket.getWaitTime(), readDuration)
+					}
+				})
+			}
+			time.Sleep(time.Millisecond)
+		}
+		startReads(maxBlockedPerCore * testCoreCount)
+		start := time.Now()
+		_, err := runQuery(t.Context(), s, "org", time.Millisecond, true)
+		require.NoError(t, err)
+		require.Equal(t, time.Millisecond, time.Since(start))
+
+		startReads(2)
+		s.mutex.Lock()
+		assert.Equal(t, 2, s.runningCount, "further reads keep their slots")
+		s.mutex.Unlock()
+		clients.Wait()
+		require.Zero(t, len(s.orgs)+s.runningCount+s.blockedCount)
+	})
+}

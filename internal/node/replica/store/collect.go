@@ -15,6 +15,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
 )
 
@@ -60,6 +61,10 @@ func (s *Store) CollectTexts(ctx context.Context, now time.Time) (hasMore bool, 
 // collectTexts treats the files up to lastExpired as older than maxGarbageAge. If it keeps a file because of an unreadable text,
 // it collects the others, and returns ErrTextUnreadable.
 func (s *Store) collectTexts(ctx context.Context, now time.Time, lastExpired textfile.Number) (hasMore bool, err error) {
+	if lastExpired != 0 {
+		s.urgentCollectionCount.Add(1)
+		defer s.urgentCollectionCount.Add(-1)
+	}
 	s.collectMutex.Lock()
 	defer s.collectMutex.Unlock()
 	isDeletionDelayed := s.texts.HasPinnedRetiredFiles()
@@ -143,6 +148,17 @@ func (s *Store) scanLocations(ctx context.Context, span pebble.KeyRange, visit f
 	return nil
 }
 
+// scanCollectedLocations is scanLocations of all texts. It leaves the cores to requests, unless an erasure or a full disk waits for it.
+func (s *Store) scanCollectedLocations(ctx context.Context, visit func(key []byte, location textfile.Location) error) error {
+	var yielder pressure.Yielder
+	return s.scanLocations(ctx, getRangeSpan(tableTexts, keyspace.FullRange), func(key []byte, location textfile.Location) error {
+		if s.urgentCollectionCount.Load() == 0 {
+			yielder.Yield()
+		}
+		return visit(key, location)
+	})
+}
+
 // measureFiles is approximate for a file that is being appended to. Safety does not depend on it.
 func (s *Store) measureFiles(ctx context.Context) (usages []fileUsage, err error) {
 	files, liveBytes := s.texts.ListFiles(), map[textfile.Number]int64{}
@@ -150,7 +166,7 @@ func (s *Store) measureFiles(ctx context.Context) (usages []fileUsage, err error
 	for _, file := range files {
 		infos[file.Number] = file
 	}
-	err = s.scanLocations(ctx, getRangeSpan(tableTexts, keyspace.FullRange), func(_ []byte, location textfile.Location) error {
+	err = s.scanCollectedLocations(ctx, func(_ []byte, location textfile.Location) error {
 		// A record beyond the end of a truncated file would otherwise hide as much garbage.
 		if file, isListed := infos[location.File]; !isListed || file.ContainsLocation(location) {
 			liveBytes[location.File] += int64(location.Length)
@@ -258,7 +274,7 @@ func (s *Store) relocateTexts(ctx context.Context, selected map[textfile.Number]
 	pending, input := relocation{records: textfile.NewBuffer()}, textfile.NewBuffer()
 	defer pending.records.Release()
 	defer input.Release()
-	err := s.scanLocations(ctx, getRangeSpan(tableTexts, keyspace.FullRange), func(key []byte, location textfile.Location) error {
+	err := s.scanCollectedLocations(ctx, func(key []byte, location textfile.Location) error {
 		if !selected[location.File] {
 			return nil
 		}

@@ -13,6 +13,8 @@ type textGaps map[textfile.Number][]textfile.Location
 
 // findTextGaps returns the garbage of the files up to lastFile. Only snapshots from before its return can refer to it.
 func (s *Store) findTextGaps(ctx context.Context, lastFile textfile.Number) (textGaps, error) {
+	s.urgentCollectionCount.Add(1)
+	defer s.urgentCollectionCount.Add(-1)
 	s.collectMutex.Lock()
 	defer s.collectMutex.Unlock()
 	usages, err := s.measureFiles(ctx)

@@ -78,6 +78,8 @@ type Store struct {
 
 	// collectMutex is held during a collection.
 	collectMutex sync.Mutex
+	// urgentCollectionCount counts those that hold or await collectMutex for an erasure or a full disk.
+	urgentCollectionCount atomic.Int32
 	// sweptBytes is the uncompressed length of the texts that were swept since the last collection.
 	sweptBytes atomic.Int64
 	tableBytes atomic.Uint64

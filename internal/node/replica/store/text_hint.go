@@ -52,10 +52,23 @@ func (r Reader) ReadHintedText(text HintedText, consume func(id, text []byte) er
 	return newTextHint(location), err
 }
 
-// PrefetchText starts reading a text into the page cache, so that the disk reads of a page's hits overlap.
-func (r Reader) PrefetchText(hint TextHint) {
-	if files := r.store.texts; hint != 0 {
+// IsTextCached returns false if a read at hint would wait for the disk.
+func (r Reader) IsTextCached(hint TextHint) bool {
+	return hint == 0 || r.store.texts.IsCached(hint.getLocation(r.store.texts.GetLastNumber()))
+}
+
+// CacheTexts reads the texts at hints into the page cache, all at once.
+func (r Reader) CacheTexts(hints []TextHint) {
+	files := r.store.texts
+	for _, hint := range hints {
 		files.Prefetch(hint.getLocation(files.GetLastNumber()))
+	}
+	for _, hint := range hints {
+		// A neighbor's read may have cached either end.
+		location := hint.getLocation(files.GetLastNumber())
+		files.WaitForPrefetch(location)
+		location.Length = 1
+		files.WaitForPrefetch(location)
 	}
 }
 

@@ -37,11 +37,9 @@ func (r *Reader) Read(key []byte, location Location, buffer *Buffer) ([]byte, er
 // Prefetch is Set.Prefetch.
 func (r *Reader) Prefetch(location Location) { r.openFile(location.File).Prefetch(location) }
 
-// WaitForPrefetch returns once the end of location is in the page cache, or cannot be read.
+// WaitForPrefetch is Set.WaitForPrefetch.
 func (r *Reader) WaitForPrefetch(location Location) {
-	if f := r.openFile(location.File).files[location.File]; f != nil && location.Length > 0 {
-		_, _ = f.handle.ReadAt(make([]byte, 1), int64(location.Offset)+int64(location.Length)-1) // Read reports a failure.
-	}
+	r.openFile(location.File).WaitForPrefetch(location)
 }
 
 // Close closes the files that have been read.

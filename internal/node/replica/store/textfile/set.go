@@ -143,6 +143,13 @@ func (s *Set) Prefetch(location Location) {
 	}
 }
 
+// WaitForPrefetch returns once the end of location is in the page cache, or cannot be read.
+func (s *Set) WaitForPrefetch(location Location) {
+	if f, err := s.getFile(location.File); err == nil && location.Length > 0 {
+		_ = f.readAt(make([]byte, 1), int64(location.Offset)+int64(location.Length)-1) // Read reports a failure.
+	}
+}
+
 // Append writes the records of buffer, without syncing them. Unless it fails, the caller must call
 // finish once it has published or discarded their locations.
 func (s *Set) Append(stream Stream, buffer *Buffer) (appended Location, finish func(), err error) {
