@@ -123,7 +123,7 @@ func TestUnwrittenRepliesBoundFurtherOnes(t *testing.T) {
 	put.Content = document.EncodeContent([]byte(strings.Repeat(" ", 7<<20)), []byte("large"), nil)
 	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{put}})
 	n.countIndexedDocuments(r)
-	server := n.newQueryServer(isNeverPaging)
+	server := n.newQueryServer()
 	search := func(id, user string) error {
 		text := map[string]string{"0": "large", "1": "ticket"}[id]
 		_, err := server.Search(t.Context(), &pb.SearchRequest{PartitionId: 1, Org: splitOrg, User: user, Query: text, Limit: 1})

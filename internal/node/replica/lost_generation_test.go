@@ -56,7 +56,7 @@ func TestUnknownGenerationIsGoneOnlyBehindTheBarrierOfTheHomePartition(t *testin
 		{PartitionId: uint32(splitParentID), MinTimestamp: 1}: apierror.ReplicaNotReady,
 		{PartitionId: uint32(splitChildID)}:                   apierror.ReplicaNotReady,
 	} {
-		_, err := n.newQueryServer(isNeverPaging).CollectStatistics(t.Context(), &pb.StatisticsRequest{
+		_, err := n.newQueryServer().CollectStatistics(t.Context(), &pb.StatisticsRequest{
 			Partitions: []*pb.PartitionRead{read}, Search: &pb.SearchRequest{Org: splitOrg, User: "u", Query: "ticket", GenerationId: 2},
 		})
 		require.True(t, apierror.HasCode(err, expectedCode), "read %v: %v", read, err)

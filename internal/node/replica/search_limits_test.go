@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/query"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
@@ -21,7 +23,7 @@ func TestOversizedPageIsRefusedBeforeItIsBuilt(t *testing.T) {
 	written := n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{put}}).writes[0]
 	references := slices.Repeat([]*pb.TextReference{{DocumentHash: keyspace.HashName("long"), Timestamp: written.Timestamp}}, 61)
 	// A read of the last text would fail with another code.
-	_, err := n.newQueryServer(isNeverPaging).FetchTexts(t.Context(), &pb.FetchTextsRequest{
+	_, err := n.newQueryServer().FetchTexts(t.Context(), &pb.FetchTextsRequest{
 		Partitions: []*pb.TextRead{{PartitionId: 1, References: append(references, &pb.TextReference{Timestamp: 1})}},
 		Search:     &pb.SearchRequest{Org: splitOrg, GenerationId: 1},
 	})
@@ -35,7 +37,7 @@ func TestCallOnManyPartitionsIsNotRefused(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
 	n.loadParent(30)
 	collected := n.collectParentStatistics()
-	reply, err := n.newQueryServer(isNeverPaging).Score(t.Context(), &pb.ScoreRequest{
+	reply, err := n.newQueryServer().Score(t.Context(), &pb.ScoreRequest{
 		Partitions: slices.Repeat([]*pb.PartitionRead{{PartitionId: 1}}, 20_000), Principals: collected.Principals, MinScore: new(0.0),
 		Search: &pb.SearchRequest{Org: splitOrg, Query: "ticket", Statistics: collected.Statistics, GenerationId: 1, Limit: 2},
 	})
@@ -50,14 +52,24 @@ func TestCallOnManyPartitionsIsNotRefused(t *testing.T) {
 	}
 }
 
-// The node is paging, and the check of that takes 20 ms, in a slot too.
+// slowSource makes each search take 200 ms in its slot, before it reads its texts.
+type slowSource struct{ query.Source }
+
+type slowReplica struct{ query.Replica }
+
+func (s slowSource) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, timings []*pb.PartitionTimings, read func([]query.Replica) error) error {
+	return s.Source.ReadReplicas(ctx, reads, timings, func(replicas []query.Replica) error { return read([]query.Replica{slowReplica{replicas[0]}}) })
+}
+
+func (r slowReplica) AddDependency(timestamp keyspace.Timestamp) {
+	time.Sleep(200 * time.Millisecond)
+	r.Replica.AddDependency(timestamp)
+}
+
 func TestOnlyAHedgeOfALongSearchExpires(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
 	n.loadParent(10)
-	server := n.newQueryServer(func() bool {
-		time.Sleep(20 * time.Millisecond)
-		return true
-	})
+	server := query.NewServer(query.Config{Source: slowSource{n}, Store: n.store, Limiter: query.NewLimiter(2, isNeverPaging), Metrics: query.NewMetrics(nil)})
 	request := &pb.SearchRequest{PartitionId: 1, Org: splitOrg, User: "u", Query: "ticket", Limit: 10, Snippets: true}
 	reply, err := server.Search(t.Context(), request)
 	if require.NoError(t, err); len(reply.Hits) != 10 || reply.Hits[9].Text.Snippet != "ticket 9" {

@@ -26,14 +26,14 @@ func (n splitNode) ReadReplicas(_ context.Context, reads []*pb.PartitionRead, _ 
 	return read(replicas)
 }
 
-func (n splitNode) newQueryServer(isPaging func() bool) *query.Server {
-	return query.NewServer(query.Config{Source: n, Store: n.store, Limiter: query.NewLimiter(2, isPaging), Metrics: query.NewMetrics(nil)})
+func (n splitNode) newQueryServer() *query.Server {
+	return query.NewServer(query.Config{Source: n, Store: n.store, Limiter: query.NewLimiter(2, isNeverPaging), Metrics: query.NewMetrics(nil)})
 }
 
 func isNeverPaging() bool { return false }
 
 func (n splitNode) collectParentStatistics() *pb.PartitionStatistics {
-	reply, err := n.newQueryServer(isNeverPaging).CollectStatistics(n.Context(), &pb.StatisticsRequest{
+	reply, err := n.newQueryServer().CollectStatistics(n.Context(), &pb.StatisticsRequest{
 		Partitions: []*pb.PartitionRead{{PartitionId: 1}}, Search: &pb.SearchRequest{Org: splitOrg, User: "u", Query: "ticket"},
 	})
 	require.NoError(n, err)
@@ -52,7 +52,7 @@ func searchInTwoRounds(first, second splitNode) *pb.SearchResponse {
 }
 
 func (n splitNode) scoreParent(collected *pb.PartitionStatistics) *pb.SearchResponse {
-	reply, err := n.newQueryServer(isNeverPaging).Score(n.Context(), &pb.ScoreRequest{
+	reply, err := n.newQueryServer().Score(n.Context(), &pb.ScoreRequest{
 		Partitions: []*pb.PartitionRead{{PartitionId: 1, MinTimestamp: collected.Timestamp}}, Principals: collected.Principals,
 		Search: &pb.SearchRequest{
 			Org: splitOrg, Query: "ticket", Statistics: collected.Statistics, GenerationId: 1, Limit: 100, CountTotal: true,

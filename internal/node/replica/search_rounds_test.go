@@ -19,13 +19,13 @@ func (n splitNode) scoreReads(reads ...*pb.PartitionRead) []*pb.SearchResponse {
 	collected := n.collectParentStatistics()
 	search := &pb.SearchRequest{Org: splitOrg, Query: "ticket", GenerationId: 1, Limit: 100, CountTotal: true, Attributes: []string{"notes"}}
 	search.Statistics = collected.Statistics
-	reply, err := n.newQueryServer(isNeverPaging).Score(n.Context(), &pb.ScoreRequest{Partitions: reads, Principals: collected.Principals, Search: search})
+	reply, err := n.newQueryServer().Score(n.Context(), &pb.ScoreRequest{Partitions: reads, Principals: collected.Principals, Search: search})
 	require.NoError(n, err)
 	return reply.Answers
 }
 
 func (n splitNode) fetchText(hit *pb.Hit, generationID uint64) *pb.HitText {
-	reply, err := n.newQueryServer(isNeverPaging).FetchTexts(n.Context(), &pb.FetchTextsRequest{
+	reply, err := n.newQueryServer().FetchTexts(n.Context(), &pb.FetchTextsRequest{
 		Partitions: []*pb.TextRead{{PartitionId: 1, References: []*pb.TextReference{hit.Reference}}},
 		Search:     &pb.SearchRequest{Org: splitOrg, GenerationId: generationID, Snippets: true, Attributes: []string{"notes"}},
 	})
@@ -90,7 +90,7 @@ func TestScoringReturnsProbableTextsAndResolvesTheUserOnlyBehindABarrier(t *test
 		expectedTextCount  int
 		expectedTimestamp  *uint64
 	}{{0, 0, 0, &joined}, {1, collected.Timestamp, 10, nil}, {4, 0, 5, &joined}} {
-		reply, err := n.newQueryServer(isNeverPaging).Score(t.Context(), &pb.ScoreRequest{
+		reply, err := n.newQueryServer().Score(t.Context(), &pb.ScoreRequest{
 			Partitions: []*pb.PartitionRead{{PartitionId: 1, MinTimestamp: test.token}}, Principals: collected.Principals, PagePartitionCount: test.pagePartitionCount,
 			Search: &pb.SearchRequest{Org: splitOrg, User: "u", Query: "ticket", Statistics: collected.Statistics, GenerationId: 1, Limit: 10, Snippets: true},
 		})
