@@ -23,6 +23,7 @@ type mapState struct {
 	// unmappedReadCount is the pairs of a term and a document for which searches have lacked maps,
 	// since they were last refused or evicted. A merge inherits it.
 	unmappedReadCount atomic.Int64
+	wasDemanded       atomic.Bool
 	// These are values of impactMapCache.refusalCount: at the last use of maps, and after the last refusal to derive them.
 	lastUse, lastRefusal atomic.Uint64
 }
@@ -85,20 +86,24 @@ func (s *planner) recordUnmappedScan(documents documentSet) {
 func (v *View) isMappingDue(s snapshot) bool {
 	scorer := v.lookups.scorer.Load()
 	return s.segment.GetPositionCount() >= minMappedPositions && s.unmappedReadCount.Load() >= scansPerDerivation*int64(s.documentCount) && s.maps.Load() == nil &&
-		!s.isMerging.Load() && !s.isDetached.Load() && (scorer == nil || s.segment.HasImpactsOf(scorer))
+		!s.isDetached.Load() && (scorer == nil || s.segment.HasImpactsOf(scorer))
 }
 
-// InheritMapDemand makes the maps of all segments due, once for the index of v, if most documents have maps in searched, which is
-// a view of the same organization in another generation. A cutover then finds them.
-func (v *View) InheritMapDemand(searched *View) {
+// HasImpactMaps reports whether most documents are in segments that have maps.
+func (v *View) HasImpactMaps() bool {
 	mappedCount := uint64(0)
-	for _, s := range searched.segments {
+	for _, s := range v.segments {
 		if s.maps.Load() != nil {
 			mappedCount += uint64(s.documentCount)
 		}
 	}
-	if 2*mappedCount > searched.counts.Documents && !v.lookups.hasInheritedDemand.Swap(true) {
-		for _, s := range v.segments {
+	return 2*mappedCount > v.counts.Documents
+}
+
+// DemandImpactMaps makes the maps of each segment due without any search, but not again after a refusal or an eviction.
+func (v *View) DemandImpactMaps() {
+	for _, s := range v.segments {
+		if !s.wasDemanded.Swap(true) {
 			s.unmappedReadCount.Add(scansPerDerivation * int64(s.documentCount))
 		}
 	}

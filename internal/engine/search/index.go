@@ -31,7 +31,6 @@ type membership struct {
 	// latestDeleted is the current delete list, or nil. It and isDetached are written before the locations that they outdate.
 	latestDeleted atomic.Pointer[[]uint32]
 	isDetached    atomic.Bool
-	isMerging     atomic.Bool
 	idOrder       atomic.Pointer[[]uint32] // see getIDOrder
 	// searchWork is the work of all searches with another scorer than that of the segment's impacts.
 	searchWork atomic.Int64
@@ -73,6 +72,7 @@ type member struct {
 	// firstLookupCount is the index's count of lookups when the segment was added.
 	firstLookupCount uint64
 	load             searchLoad
+	isMerging        bool
 	isCorrupt        bool
 	// tableError is the first failure to read the document table. live is wrong from then on.
 	tableError error

@@ -33,8 +33,6 @@ type Merge struct {
 	output  *member    // nil until Run has succeeded
 	numbers [][]uint32 // output number of each input's documents
 	scorer  *analysis.ScorerConfig
-	// IsDeferrable means that the merge has been planned for idle cycles.
-	IsDeferrable bool
 	// GetAudienceKey, if set before Run, orders the output's documents.
 	GetAudienceKey func(Ordinal) uint32
 }
@@ -74,7 +72,7 @@ func (x *Index) PlanMerge() *Merge {
 func (x *Index) planCompaction() *Merge {
 	var segmentCounts [tierCount + 1]int
 	for _, m := range x.slots {
-		if m != nil && !m.isMerging.Load() {
+		if m != nil && !m.isMerging {
 			segmentCounts[m.getTier()]++
 		}
 	}
@@ -102,7 +100,7 @@ func (x *Index) findSparseMember() (sparse *member) {
 		}
 		byteCount, deadFraction := float64(m.segment.GetSize()), 1-m.estimateLiveFraction()
 		totalBytes, deadBytes = totalBytes+byteCount, deadBytes+byteCount*deadFraction
-		if deadFraction > maxDeadFraction && !m.isMerging.Load() {
+		if deadFraction > maxDeadFraction && !m.isMerging {
 			if sparse = m; byteCount >= minRewrittenBytes {
 				return sparse
 			}
@@ -117,7 +115,7 @@ func (x *Index) findSparseMember() (sparse *member) {
 func (x *Index) planTierMerge(tier int) *Merge {
 	merge := &Merge{}
 	for _, m := range x.slots {
-		if m != nil && !m.isMerging.Load() && m.getTier() == tier && len(merge.inputs) < maxMergeInputs {
+		if m != nil && !m.isMerging && m.getTier() == tier && len(merge.inputs) < maxMergeInputs {
 			merge.addInput(m)
 		}
 	}
@@ -125,7 +123,7 @@ func (x *Index) planTierMerge(tier int) *Merge {
 }
 
 func (m *Merge) addInput(input *member) {
-	input.isMerging.Store(true)
+	input.isMerging = true
 	m.members, m.inputs = append(m.members, input), append(m.inputs, input.snapshot)
 }
 
@@ -172,7 +170,7 @@ func (m *Merge) RunWith(mergeSegments func([]segment.MergeInput) (*segment.Segme
 func (x *Index) FinishMerge(merge *Merge) {
 	output := merge.output
 	for _, m := range merge.members {
-		m.isMerging.Store(false)
+		m.isMerging = false
 		if m.isCorrupt {
 			output = nil
 		}

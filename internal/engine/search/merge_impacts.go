@@ -47,7 +47,7 @@ func (s *planner) recordSegmentWork() {
 func (x *Index) planImpactsRewrite() *Merge {
 	now, scorer := time.Now(), x.lookups.scorer.Load()
 	for _, m := range x.slots {
-		if m == nil || m.isMerging.Load() || scorer == nil || m.segment.HasImpactsOf(scorer) || m.live.Documents < minRewrittenDocuments ||
+		if m == nil || m.isMerging || scorer == nil || m.segment.HasImpactsOf(scorer) || m.live.Documents < minRewrittenDocuments ||
 			m.estimateLiveBytes() > x.maxMergeBytes {
 			continue
 		}

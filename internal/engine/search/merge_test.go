@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -135,10 +136,10 @@ func TestSmallSegmentIsRewrittenOnlyInASparseIndex(t *testing.T) {
 	require.NotNil(t, index.PlanMerge())
 }
 
-func TestFewQueriesMakeOnlyBalancedLargeMergesDue(t *testing.T) {
+func TestConsolidationsNeedSimilarSegmentsAndLookupsOrALargeIndex(t *testing.T) {
 	builder, random := segment.NewBuilder(mustParseScheme(t, analysis.InitialSchemeJSON)), rand.New(rand.NewPCG(1, 1))
-	planMerge := func(documentCounts ...int) *Merge {
-		index, next, byteCount := NewIndex(), Ordinal(0), 0
+	buildSegments := func(documentCounts ...int) (index *Index, byteCount int) {
+		index, next := NewIndex(), Ordinal(0)
 		for _, count := range documentCounts {
 			ordinals := make([]Ordinal, count)
 			for i := range ordinals {
@@ -146,13 +147,25 @@ func TestFewQueriesMakeOnlyBalancedLargeMergesDue(t *testing.T) {
 			}
 			byteCount += addDocuments(index, builder, random, ordinals...).GetSize()
 		}
-		index.maxMergeBytes = 2 * byteCount
-		require.Nil(t, index.PlanMerge())
-		index.lookups.count.Add(uint64(byteCount+mergeOverheadBytes)/combinedBytesPerLookup + 1)
-		return index.PlanMerge()
+		return index, byteCount
 	}
-	merge := planMerge(1, 500, 500, 500)
-	require.Len(t, merge.inputs, 3)
-	require.True(t, merge.IsDeferrable)
-	require.Nil(t, planMerge(100, 1000))
+	for expectedInputCount, documentCounts := range map[int][]int{3: {1, 500, 500, 500}, 0: {100, 100, 1000}} {
+		index, byteCount := buildSegments(documentCounts...)
+		index.maxMergeBytes = 2 * byteCount
+		require.Nil(t, index.PlanConsolidation())
+		index.lookups.count.Add(uint64(byteCount / consolidatedBytesPerLookup))
+		require.Nil(t, index.PlanMerge())
+		require.Len(t, cmp.Or(index.PlanConsolidation(), &Merge{}).inputs, expectedInputCount)
+	}
+
+	index, byteCount := buildSegments(slices.Repeat([]int{100}, 24)...)
+	index.maxMergeBytes = byteCount / 5
+	writtenBytes := 0
+	for merge := index.PlanConsolidation(); merge != nil; merge = index.PlanConsolidation() {
+		require.NoError(t, merge.Run())
+		index.FinishMerge(merge)
+		writtenBytes += merge.GetInputBytes()
+	}
+	require.LessOrEqual(t, len(index.GetView().segments), 7)
+	require.LessOrEqual(t, writtenBytes, byteCount)
 }

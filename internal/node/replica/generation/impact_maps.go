@@ -5,28 +5,34 @@ import (
 	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
-// startDerivations queues the derivation of the impact maps that the searches of o have made due, in each generation that has all
-// documents of the organization.
+// startDerivations queues the derivation of the impact maps that the searches of o have made due. The other generations of the
+// organization get them too, so that a cutover finds them.
 func (o *orgIndex) startDerivations(searched *search.View) {
-	x := o.owner.indexer
-	// The maps take up to half of the size of their segments, and must leave room for a further generation.
-	if memory := x.Pressure.GetState().Memory; memory.CacheBytes > memory.CacheLimitBytes/2 {
+	if o.startDerivation(false); !searched.HasImpactMaps() {
 		return
 	}
-	for _, ix := range x.getIndexes() {
+	for _, ix := range o.owner.indexer.getIndexes() {
 		ix.mutex.RLock()
-		target := ix.orgIndexes[o.org]
+		other := ix.orgIndexes[o.org]
 		ix.mutex.RUnlock()
-		if target == nil {
-			continue
+		if other != nil && other != o {
+			other.startDerivation(true)
 		}
-		published := target.published.Load()
-		if published.isComplete && target != o {
-			published.index.InheritMapDemand(searched)
-		}
-		if published.isComplete && published.index.ClaimDerivation() {
-			ix.submitJob(job{class: idleMergeClass, flow: o.org.Name, run: target.deriveImpactMaps})
-		}
+	}
+}
+
+// startDerivation queues the derivation of the maps that are due, or with demandsAll of those of all segments.
+func (o *orgIndex) startDerivation(demandsAll bool) {
+	published := o.published.Load()
+	// The maps take up to half of the size of their segments.
+	if memory := o.owner.indexer.Pressure.GetState().Memory; !published.isComplete || memory.CacheBytes/2 > memory.CacheLimitBytes-memory.CacheBytes {
+		return
+	}
+	if demandsAll {
+		published.index.DemandImpactMaps()
+	}
+	if published.index.ClaimDerivation() {
+		o.owner.submitJob(job{class: derivationClass, flow: o.org.Name, run: o.deriveImpactMaps})
 	}
 }
 

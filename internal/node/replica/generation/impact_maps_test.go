@@ -62,7 +62,7 @@ func TestLongQueriesMakeAJobDeriveImpactMapsInEachGeneration(t *testing.T) {
 		for range 200 {
 			searchIndex(f.pinFreshView().Index)
 		}
-		f.waitUntilIdle(mergeClass, idleMergeClass)
+		f.waitUntilIdle(mergeClass, derivationClass)
 		if actual, work := searchIndex(published.Load().index); work <= firstWork/2 {
 			require.Equal(t, expected, actual)
 			return

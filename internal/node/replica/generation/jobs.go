@@ -54,7 +54,7 @@ func (ix *Index) isBlocked(class jobClass) bool {
 		return false
 	case settings.Paused || ix.isStalledByFault(class):
 		return true
-	case class == idleMergeClass && x.isScanning():
+	case (class == idleMergeClass || class == derivationClass) && x.isScanning():
 		// It would slow down the build, for a generation that will probably be replaced.
 		return true
 	case (x.isDiskFull.Load() || x.isMemoryExhausted.Load()) && (!settings.Ready || class == claimClass && ix.bulk.isBuild.Load()):

@@ -47,9 +47,7 @@ func (o *orgIndex) startMerges(mayRun bool) {
 }
 
 // isIdleMerge selects the merges that run one at a time on a node, on the cycles that all other work leaves.
-func isIdleMerge(merge *search.Merge) bool {
-	return merge.IsDeferrable || merge.GetInputBytes() > minIdleMergeBytes
-}
+func isIdleMerge(merge *search.Merge) bool { return merge.GetInputBytes() > minIdleMergeBytes }
 
 // queueMerge does not wait for the end of a pause, which would keep deleted files open until then.
 func (o *orgIndex) queueMerge(merge *search.Merge, pinned *fileVersion) {
