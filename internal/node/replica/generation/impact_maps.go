@@ -5,8 +5,11 @@ import (
 	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
+// checksPerInheritedDerivation results of ClaimMergeCheck take about as many searches as make the maps of one generation due.
+const checksPerInheritedDerivation = 8
+
 // startDerivations queues the derivation of the impact maps that the searches of o have made due. The other generations of the
-// organization get them too, so that a cutover finds them.
+// organization get them too if it is searched often, so that a cutover finds them.
 func (o *orgIndex) startDerivations(searched *search.View) {
 	if o.startDerivation(false); !searched.HasImpactMaps() {
 		return
@@ -15,7 +18,7 @@ func (o *orgIndex) startDerivations(searched *search.View) {
 		ix.mutex.RLock()
 		other := ix.orgIndexes[o.org]
 		ix.mutex.RUnlock()
-		if other != nil && other != o {
+		if other != nil && other != o && other.inheritedCheckCount.Add(1) >= checksPerInheritedDerivation {
 			other.startDerivation(true)
 		}
 	}
