@@ -61,6 +61,21 @@ Asking the home partition first is deleted as a response to load. Each partition
 **So the limit wins back only about a third of the threshold's gain.** Six hits would restart 0.2% of the searches. The five texts of each call stay, since four would miss on 3.6% of the pages, and a partition's own scores say nothing about the others'.
 Other counts of partitions missed a text on up to 2% of the pages, and now on 0.5%. A router guesses queries of up to 4 KiB; longer ones can take megabytes to parse.
 
+### A threshold from the first answer
+
+That was not enough. On 100 machines, rounds fell to 1.05 and barriers to 0.1, but the largest organization's search time rose from 14 to 21 ms, and its nodes saturated. Ranking took 1.7 cores of the mean node in place of 1.3.
+
+Any partition is a sample, so no search has to wait for one particular replica. The two fastest nodes are called at once, and busy ones with the threshold of the first answer. The lesser of two round trips has hardly any tail.
+A long query does not wait, since it sets the p99, and neither does a node with idle cores.
+
+| Simulated, two seeds; all nodes count as | Calls with a threshold | Texts a search | p50; p99, ms |
+| --- | --- | --- | --- |
+| Idle | 3% | 41 | 37; 113 and 42; 119 |
+| Busy | 72% | 32 | 47; 124 and 50; 129 |
+
+So it costs 10 ms where no queue forms. By the table above, a threshold saves a short query a quarter of its ranking, which extrapolates to a sixth of a busy node's time for split organizations. **Its gain under saturation was not measured.**
+A first version read 46 texts, because it counted the sample's tied scores as worse. The sample now has IDs.
+
 ## Hedges
 
 A round's hedge delay now counts from its first answer. The cost of a query and a stall of the router affect all calls alike, so neither causes a hedge any more. Each cell is one simulated run of 20 s with few writes.

@@ -2120,12 +2120,13 @@ func (x *MembershipEntry) GetIsRemoved() bool {
 	return false
 }
 
-// The best scores among the partitions that have answered a search.
+// The best hits among the partitions that have answered a search.
 type PageSample struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Their fraction of the organization's keys.
-	KeyShare      float64   `protobuf:"fixed64,1,opt,name=key_share,json=keyShare,proto3" json:"key_share,omitempty"`
-	Scores        []float64 `protobuf:"fixed64,2,rep,packed,name=scores,proto3" json:"scores,omitempty"`
+	KeyShare float64 `protobuf:"fixed64,1,opt,name=key_share,json=keyShare,proto3" json:"key_share,omitempty"`
+	// In page order, with only their IDs and scores.
+	Hits          []*Hit `protobuf:"bytes,3,rep,name=hits,proto3" json:"hits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2167,9 +2168,9 @@ func (x *PageSample) GetKeyShare() float64 {
 	return 0
 }
 
-func (x *PageSample) GetScores() []float64 {
+func (x *PageSample) GetHits() []*Hit {
 	if x != nil {
-		return x.Scores
+		return x.Hits
 	}
 	return nil
 }
@@ -2687,11 +2688,11 @@ const file_query_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x03 \x01(\bR\tisRemoved\"A\n" +
+	"is_removed\x18\x03 \x01(\bR\tisRemoved\"V\n" +
 	"\n" +
 	"PageSample\x12\x1b\n" +
-	"\tkey_share\x18\x01 \x01(\x01R\bkeyShare\x12\x16\n" +
-	"\x06scores\x18\x02 \x03(\x01R\x06scores\"u\n" +
+	"\tkey_share\x18\x01 \x01(\x01R\bkeyShare\x12%\n" +
+	"\x04hits\x18\x03 \x03(\v2\x11.genswitch.v1.HitR\x04hitsJ\x04\b\x02\x10\x03\"u\n" +
 	"\rScoreResponse\x126\n" +
 	"\aanswers\x18\x01 \x03(\v2\x1c.genswitch.v1.SearchResponseR\aanswers\x12,\n" +
 	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\"~\n" +
@@ -2818,32 +2819,33 @@ var file_query_proto_depIdxs = []int32{
 	37, // 37: genswitch.v1.HomeCopy.table:type_name -> genswitch.v1.StatisticsTable
 	18, // 38: genswitch.v1.HomeCopy.memberships:type_name -> genswitch.v1.MembershipList
 	19, // 39: genswitch.v1.MembershipList.entries:type_name -> genswitch.v1.MembershipEntry
-	10, // 40: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
-	31, // 41: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
-	6,  // 42: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
-	22, // 43: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
-	5,  // 44: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
-	7,  // 45: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
-	34, // 46: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
-	24, // 47: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
-	31, // 48: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
-	5,  // 49: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
-	12, // 50: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
-	15, // 51: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
-	23, // 52: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
-	16, // 53: genswitch.v1.Query.CopyHome:input_type -> genswitch.v1.CopyHomeRequest
-	0,  // 54: genswitch.v1.Query.GetBounds:input_type -> genswitch.v1.BoundsRequest
-	10, // 55: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
-	14, // 56: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
-	21, // 57: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
-	25, // 58: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	17, // 59: genswitch.v1.Query.CopyHome:output_type -> genswitch.v1.HomeCopy
-	1,  // 60: genswitch.v1.Query.GetBounds:output_type -> genswitch.v1.BoundsResponse
-	55, // [55:61] is the sub-list for method output_type
-	49, // [49:55] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	8,  // 40: genswitch.v1.PageSample.hits:type_name -> genswitch.v1.Hit
+	10, // 41: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
+	31, // 42: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
+	6,  // 43: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
+	22, // 44: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
+	5,  // 45: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
+	7,  // 46: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
+	34, // 47: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
+	24, // 48: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
+	31, // 49: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
+	5,  // 50: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
+	12, // 51: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
+	15, // 52: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
+	23, // 53: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
+	16, // 54: genswitch.v1.Query.CopyHome:input_type -> genswitch.v1.CopyHomeRequest
+	0,  // 55: genswitch.v1.Query.GetBounds:input_type -> genswitch.v1.BoundsRequest
+	10, // 56: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
+	14, // 57: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
+	21, // 58: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
+	25, // 59: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	17, // 60: genswitch.v1.Query.CopyHome:output_type -> genswitch.v1.HomeCopy
+	1,  // 61: genswitch.v1.Query.GetBounds:output_type -> genswitch.v1.BoundsResponse
+	56, // [56:62] is the sub-list for method output_type
+	50, // [50:56] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }

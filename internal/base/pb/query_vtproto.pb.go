@@ -681,10 +681,12 @@ func (m *PageSample) CloneVT() *PageSample {
 	}
 	r := new(PageSample)
 	r.KeyShare = m.KeyShare
-	if rhs := m.Scores; rhs != nil {
-		tmpContainer := make([]float64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Scores = tmpContainer
+	if rhs := m.Hits; rhs != nil {
+		tmpContainer := make([]*Hit, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Hits = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1882,13 +1884,21 @@ func (this *PageSample) EqualVT(that *PageSample) bool {
 	if this.KeyShare != that.KeyShare {
 		return false
 	}
-	if len(this.Scores) != len(that.Scores) {
+	if len(this.Hits) != len(that.Hits) {
 		return false
 	}
-	for i, vx := range this.Scores {
-		vy := that.Scores[i]
-		if vx != vy {
-			return false
+	for i, vx := range this.Hits {
+		vy := that.Hits[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Hit{}
+			}
+			if q == nil {
+				q = &Hit{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4117,11 +4127,17 @@ func (m *PageSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Scores) > 0 {
-		i = protohelpers.EncodePackedFloat64(dAtA, i, m.Scores)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Scores)*8))
-		i--
-		dAtA[i] = 0x12
+	if len(m.Hits) > 0 {
+		for iNdEx := len(m.Hits) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Hits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if f := math.Float64bits(float64(m.KeyShare)); f != 0 {
 		i -= 8
@@ -5231,8 +5247,11 @@ func (m *PageSample) SizeVT() (n int) {
 	if math.Float64bits(float64(m.KeyShare)) != 0 {
 		n += 9
 	}
-	if len(m.Scores) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Scores)*8)) + len(m.Scores)*8
+	if len(m.Hits) > 0 {
+		for _, e := range m.Hits {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10835,60 +10854,40 @@ func (m *PageSample) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.KeyShare = float64(math.Float64frombits(v))
-		case 2:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				v2 := float64(math.Float64frombits(v))
-				m.Scores = append(m.Scores, v2)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Scores) == 0 {
-					m.Scores = make([]float64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					v2 := float64(math.Float64frombits(v))
-					m.Scores = append(m.Scores, v2)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Scores", wireType)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hits", wireType)
 			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hits = append(m.Hits, &Hit{})
+			if err := m.Hits[len(m.Hits)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

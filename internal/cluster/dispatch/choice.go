@@ -47,12 +47,16 @@ func (e replicaEstimate) computeCost() float64 {
 	return e.computeWaitCost() * (1 + (losingCostFactor-1)*e.lossRate*e.lossRate*e.lossRate)
 }
 
+func (d *Dispatcher) estimateReplica(target Target, node clustermap.Node, now time.Time) replicaEstimate {
+	peer := d.getPeer(node.ID)
+	return replicaEstimate{peer.estimateLoad(target, now), peer, peer.getHealth(), peer.EstimateDelay(now)}
+}
+
 // estimateReplicas appends an estimate for each of replicas. It also returns the tolerance of their costs.
 func (d *Dispatcher) estimateReplicas(estimates []replicaEstimate, target Target, replicas []clustermap.Node) (_ []replicaEstimate, tolerance float64) {
 	now, pagingCount := time.Now(), 0
 	for i, node := range replicas {
-		peer := d.getPeer(node.ID)
-		if estimates = append(estimates, replicaEstimate{peer.estimateLoad(target, now), peer, peer.getHealth(), peer.EstimateDelay(now)}); estimates[i].isPaging {
+		if estimates = append(estimates, d.estimateReplica(target, node, now)); estimates[i].isPaging {
 			pagingCount++
 		}
 	}

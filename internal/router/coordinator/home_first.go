@@ -99,11 +99,8 @@ func (s *Search) scoreFromTable() (*pb.SearchResponse, error) {
 	} else if areOthersValid {
 		return s.mergeAnswersAndCounts()
 	}
-	s.sample = &pb.PageSample{KeyShare: s.measureKeyShare(s.parts[:1])}
-	for _, hit := range home.Hits {
-		s.sample.Scores = append(s.sample.Scores, hit.Score)
-	}
-	threshold := s.estimateThreshold()
+	var threshold float64
+	s.sample, threshold = BuildSample(s.query, []*pb.SearchResponse{home})
 	return s.scoreAboveThreshold(s.parts, s.parts[1:], home.Principals, threshold)
 }
 

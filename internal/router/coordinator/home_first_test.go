@@ -21,6 +21,8 @@ type rankedCluster struct {
 	partitions  []*clustermap.Partition
 	matches     [8][]*pb.Hit
 	maxHitCount uint32
+	// sharesThreshold gives the other partitions of a round the threshold of the first.
+	sharesThreshold bool
 }
 
 func (*rankedCluster) GuessSearch(query *pb.SearchRequest) (*pb.SearchRequest, *pb.Principals, []*pb.Correction) {
@@ -31,6 +33,10 @@ func (*rankedCluster) RecordHomeAnswer(*pb.SearchResponse) {}
 
 func (c *rankedCluster) Score(request *pb.ScoreRequest) (answers []*pb.SearchResponse, _ error) {
 	for _, read := range request.Partitions {
+		if len(answers) == 1 && c.sharesThreshold {
+			_, threshold := BuildSample(request.Search, answers)
+			request = &pb.ScoreRequest{Search: request.Search, MinScore: &threshold}
+		}
 		var hits []*pb.Hit
 		for i, hit := range c.matches[read.PartitionId] {
 			// A replica may return any of the hits below MinScore.
@@ -92,19 +98,26 @@ func TestThresholdsNeverChangePages(t *testing.T) {
 	require.True(t, 0 < missCount && missCount < searchCount/2, "missCount=%d, expected both exact and missed thresholds", missCount)
 }
 
-func TestLimitedHitCountsGiveTheExactPageOrNone(t *testing.T) {
+func TestLimitedHitCountsAndSharedThresholdsGiveTheExactPageOrNone(t *testing.T) {
 	const searchCount = 10_000
 	c, random := newRankedCluster(), rand.New(rand.NewPCG(1, 1))
 	// Matches in only two partitions often exceed the limit.
-	for usedCount, expectedMissCounts := range map[int][2]int{8: {0, searchCount * 3 * maxHitLimitMissChance}, 2: {searchCount / 10, searchCount / 2}} {
+	for _, test := range []struct {
+		usedCount, minMissCount, maxMissCount int
+		sharesThreshold                       bool
+	}{
+		{8, 0, 3 * searchCount * maxHitLimitMissChance, false}, {2, searchCount / 10, searchCount / 2, false},
+		{8, 0, searchCount * (maxHitLimitMissChance + maxThresholdMissChance), true}, {4, 1, searchCount / 10, true},
+	} {
 		missCount := 0
+		c.sharesThreshold = test.sharesThreshold
 		for range searchCount {
-			if _, hasPage := c.searchRandomMatches(t, random, usedCount, 10, c); !hasPage {
+			if _, hasPage := c.searchRandomMatches(t, random, test.usedCount, 10, c); !hasPage {
 				missCount++
 			}
 		}
 		require.EqualValues(t, 7, c.maxHitCount)
-		require.GreaterOrEqual(t, missCount, expectedMissCounts[0])
-		require.LessOrEqual(t, missCount, expectedMissCounts[1])
+		require.GreaterOrEqual(t, missCount, test.minMissCount)
+		require.LessOrEqual(t, missCount, test.maxMissCount)
 	}
 }

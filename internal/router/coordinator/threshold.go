@@ -42,7 +42,7 @@ func (s *Search) scoreAboveThreshold(parts, others []*part, principals *pb.Princ
 		return nil, err
 	}
 	page := s.mergeAnswers(parts)
-	if page.MinScore == 0 || page.HasMore && page.Hits[len(page.Hits)-1].Score >= page.MinScore {
+	if reachesThreshold(page) {
 		return page, nil
 	}
 	s.HasMissedThreshold = true
@@ -73,19 +73,27 @@ func (s *Search) acceptScores(p *part, answer *pb.SearchResponse) error {
 	return cmp.Or(s.acceptAnswer(p, answer.Range, answer.Timestamp), s.checkGeneration(p, answer.GenerationId, answer.GenerationUuid))
 }
 
-// estimateThreshold returns a score that the whole page probably reaches, or 0. The home partition, which has answered, is a uniform
-// sample of the organization.
-func (s *Search) estimateThreshold() float64 {
-	hits := s.parts[0].answer.Hits
-	if rank := document.FindUnlikelyRank(int(s.query.Limit), s.measureKeyShare(s.parts[:1]), maxThresholdMissChance); rank <= len(hits) {
-		return hits[rank-1].Score
+// BuildSample returns the best hits of the partitions that have answered query, which are a uniform sample of the
+// organization, and a score that the whole page probably reaches, or 0.
+func BuildSample(query *pb.SearchRequest, answers []*pb.SearchResponse) (_ *pb.PageSample, threshold float64) {
+	sample := &pb.PageSample{}
+	for _, answer := range answers {
+		if answer.Range != nil {
+			sample.KeyShare += keyspace.DecodeRange(answer.Range).MeasureKeyShare(keyspace.HashName(query.Org))
+		}
+		for _, hit := range answer.Hits {
+			sample.Hits = append(sample.Hits, &pb.Hit{Id: hit.Id, Score: hit.Score})
+		}
 	}
-	return 0
+	slices.SortFunc(sample.Hits, document.CompareHits)
+	sample.Hits = sample.Hits[:min(len(sample.Hits), int(query.Limit))]
+	if rank := document.FindUnlikelyRank(int(query.Limit), sample.KeyShare, maxThresholdMissChance); rank <= len(sample.Hits) {
+		threshold = sample.Hits[rank-1].Score
+	}
+	return sample, threshold
 }
 
-func (s *Search) measureKeyShare(parts []*part) (keyShare float64) {
-	for _, p := range parts {
-		keyShare += p.Range.MeasureKeyShare(keyspace.HashName(s.query.Org))
-	}
-	return keyShare
+// reachesThreshold reports whether no match that a partition has skipped can change the hits or HasMore of page.
+func reachesThreshold(page *pb.SearchResponse) bool {
+	return page.MinScore == 0 || page.HasMore && page.Hits[len(page.Hits)-1].Score >= page.MinScore
 }

@@ -100,7 +100,7 @@ func (c *call) selectProbableHits(hits []*pb.Hit, sample *pb.PageSample) []*pb.H
 	}
 	unlikelyRank, betterCount := document.FindUnlikelyRank(int(c.request.Limit), sample.KeyShare+keyShare, maxTextMissChance*keyShare), 0
 	for i, hit := range hits {
-		for betterCount < len(sample.Scores) && sample.Scores[betterCount] > hit.Score {
+		for betterCount < len(sample.Hits) && document.CompareHits(sample.Hits[betterCount], hit) < 0 {
 			betterCount++
 		}
 		if i+1+betterCount >= unlikelyRank {
