@@ -13,6 +13,7 @@ A search divides its documents into disjoint sets, runs one *pass* for each, and
 
 The opposite rule indexes all text together, and removes the positions that a user may not read. It gives a user who reads everything the usual speed. It was rejected because it fails open:
 levels, champions, exclusions, prefixes, corrections and snippets each read postings by a loop of their own, and each would have to clip. Statistics would count hidden words too.
+It applies in one case only, [that of a user who may read some sections of a document](#sections).
 
 I first expected one index to serve both. It cannot, since they differ in size and in how they change:
 
@@ -64,48 +65,78 @@ With fields, a search depends on all recent writes of its organization, like a s
 
 ## Sections
 
-No request can have a section yet. The branch `sections-draft` has a prototype of the engine's part, with a property test and `BenchmarkSections`.
+**The requirement:** a user's answer, with its scores, equals that on a corpus without the sections that they may not read.
 
 | Option | Verdict |
 | --- | --- |
 | An overlay, as for fields | Rejected. Notes have the common words of a body, so most queries would cost as `com` does above. |
 | A hidden sibling document for each section | Rejected. Words, exclusions and facets would need a join, which is the gap itself. |
-| *Alternatives*: further chunks of the body, whose terms have a prefix that names the section. Each word of a query gains an alternative for each readable name. | Built. It is exact for any subset of sections, and too slow as the only method. |
-| *Complete*: also a copy of all the document's terms under one further prefix, for the users who may read every section | Built. It meets the goal for searches, and doubles the index of such documents. |
-| Clip hidden positions from one shared index | Not built, for the reasons under the common rule. It is the only option without either cost, so measure it before accepting the doubled index. |
+| *Alternatives*: each section's terms have a prefix of its own, and each word of a query gains an alternative for each readable one | Prototyped and rejected. At 100,000 documents one word took 2,704 µs in place of 143, and several 4,869 in place of 472. |
+| Alternatives for those who may read some sections, and a *complete* copy of the text under one prefix for those who may read all | Prototyped and rejected. The two plans scored prefixes, adjacency and exact words differently, so a score revealed that an unreadable section exists. The index doubled. |
+| One shared index, from which a search drops the unreadable positions | Not built. It would need neither a second copy nor a second pass. But a customer's safety would rest on every loop over postings, and each stored count would need a twin without sections. |
+| **The complete copy alone, from which a search drops positions only in a document with both readable and unreadable sections** | Chosen. |
 
-Both keep the segment format. Documents with the same readable sections share a pass, and a customer's pass has the plain plan. A section's term scores by the statistics of the plain term.
+The chosen design has one plan and one evaluator for every reader, so scores cannot differ. A user who may read no section of a document never touches its copy, which is the usual case of a customer.
+Only a partial reader depends on dropped positions, at seven sites. Removing any one of them fails `search.TestUnreadableSectionsChangeNoAnswer`, on 6 to 40 of its 40 seeds.
 
-In the benchmark, the last third of each body is a section. The figures are µs under `english`, from one run on a busy machine in which the variants take turns.
+**Further channels that had to be closed:**
 
-| 10,000 documents; 100,000 | As one body | Customer | Alternatives | Complete | Complete and plain, for half of the documents each |
-| --- | --- | --- | --- | --- | --- |
-| One word | 47; 143 | 35; 74 | 369; 2,704 | 46; 116 | 81; 178 |
-| Several words | 177; 472 | 131; 389 | 821; 4,869 | 182; 550 | 248; 802 |
-| A phrase | 112; 418 | 84; 318 | 297; 1,930 | 118; 467 | 147; 647 |
-| A paragraph | 3,851; 21,124 | 3,247; 17,821 | 5,963; 35,278 | 4,295; 24,218 | 6,666; 41,214 |
-| Index, MiB | 32; 309 | | 35; 340 | 64; 617 | |
+| Channel | Closed by |
+| --- | --- |
+| The mean chunk length, and tables of statistics | A segment's counts omit sections, and the sample skips the prefixed terms. |
+| A snippet's range is cut at every 32nd position, and so moved with the length of an earlier section | Each section starts at a multiple of 32, and has its own byte offsets. |
+| A phrase of two words with N stop words between them matches across an unreadable section of N positions | 32 unused positions precede each section. A query with a longer gap searches no section, and adjacency ends at that distance. |
+| A search of a split organization applies earlier memberships to a later section, and an exclusion takes the document off the page | The search of a reader of sections depends on every write to a document with sections. |
 
-Indexing took 1.6 times as long with alternatives, and 2.4 to 4.3 times with both, since the prototype looks up each prefixed occurrence in a hash table. An array by term ID should remove most of that.
+The last one costs such a reader a further round whenever a ticket with notes has just been written. Tracking single sections as single ACLs are tracked would save that, and is not built.
+
+**Indexing.** The prototype interned each prefixed occurrence, and took 2.4 to 4.3 times as long. Now a second inverter takes the same term IDs, and the prefix is added once for each term as the dictionary is written.
 
 **Wrong guesses.**
 
 - I expected alternatives to cost twice as much, like synonyms. But no term is required any more, and a document's bound adds the best chunks of both prefixes, while its score has one.
-- A plan for each prefix tightened that bound. At 100,000 documents it took one word from 2,465 to 473 µs, but several words from 5,464 to 9,734, and a phrase from 2,301 to 12,916.
-- Masking each segment by its matches first gained nothing: 5,257 µs for several words.
-- The prefix first started with a space, which the analyzer's hash tables reserve. The property test failed on every seed. It is now the byte `0xfd`, which is not UTF-8.
+- A plan for each prefix took one word from 2,465 to 473 µs, but several words from 5,464 to 9,734, and a phrase from 2,301 to 12,916. Masking each segment by its matches first gained nothing.
+- I took the set of principals that sections have ever allowed to cover every earlier reader. But the catalog frees a principal's ID with its last reference, so revoking a user's last section made them a user who had never had one.
+  Their search then waited for no confirmation of that revocation. `listing.TestPageDependsOnTheWritesToReadableSections` found it. Freeing such an ID now makes every search depend on that write.
 
-**Open in the engine.**
+### Cost of sections
 
-- The two plans find the same documents, but score them differently: alternatives sum a prefix over the sections, and have no adjacency or exact words within one. A user who reads one of two sections could so tell that the other exists.
-  Either the scores must become equal, or the plan must depend only on the ACL, which must then list every section of the text for the complete plan to apply.
-- `ComputeIDScore`, `Explain`, corrections and the bounded-memory analysis of huge texts know no sections. A prefix shortens the longest term by 9 bytes.
-- Sections count in the organization's mean chunk length, as unreadable documents do.
+[Relevance](../docs/relevance.md#sections) has the cost of whole searches: at most 1.29 times for a user who may read all sections or none, and up to 1.69 for a partial reader.
+`BenchmarkSections` of package `listing` has ranking alone, with parsing and the catalog, under `english` on a busy machine. The last third of a body is in sections, and the figures are ratios to the same text as one body.
 
-**The remaining parts,** none of which is built:
+| 10,000 documents; 100,000 | One body, µs | No readable section | One in 50 has one | Half have one | All have one | Half have two, and one is readable |
+| --- | --- | --- | --- | --- | --- | --- |
+| Queries of up to 100 bytes | 106; 422 | 0.77; 0.74 | 1.12; 1.07 | 1.63; 1.65 | 1.24; 1.32 | 1.94; 2.10 |
+| The same with a total | 153; 909 | 0.80; 0.82 | 1.18; 1.27 | 1.60; 1.72 | 1.37; 1.61 | 2.69; 4.24 |
+| Paragraphs | 3,505; 23,600 | 0.80; 0.75 | 1.10; 1.12 | 1.38; 1.41 | 1.45; 1.59 | 1.45; 1.46 |
+| The index of 100,000, MiB | 309 | | 316 | 417 | 506 | 418 |
+| Indexing them, seconds in two runs | 8.4, 7.3 | | 6.5, 7.2 | 8.1, 8.5 | 9.3, 10.4 | 7.9, 8.5 |
 
-- **Text.** The header of a text gains a table of its sections' names and lengths, which `DigestText` and `HashEditJSON` cover. Snippets and passages are cut from the section that has the match. GET, `explain` and `similar` drop the unreadable sections first.
-- **ACL.** `pb.ACL` gains a list of sections with `allow` and `deny`. It is part of the register's value, so every rule that compares two lists must compare these too: conflicts, awaited versions, withholding, fences, large ACL rows and the audit's digest.
-- **Catalog.** A document's payload has those lists and the names of its text's sections, so a restriction holds on the next query in every generation.
-- **Coordination.** A document whose section was hidden could have been a hit but for its ACL, and is never proposed. So a search in an organization with sections must report `ACLRevision` as its rejection timestamp, and depend on all recent writes.
-- **Interfaces.** Puts, bulk lines, the feed, backups, imports and the PostgreSQL example carry sections, from cluster version 3.
+**Ranking alone misses the goal of 1.3, and an organization of millions of documents should approach these ratios** (an extrapolation). The second pass is the cause: each pass fills a page of its own, and the usual one
+reads the lists of the documents that it then rejects. No single function stands out in the profile. Two steps remain: one collector for both passes, and builds that order the documents with sections together, so that a mask skips them.
+
+Each change, by itself, at 100,000 documents:
+
+| Change | Case | Before, after |
+| --- | --- | --- |
+| The pass with more documents goes first | Short queries, one in 50 | 1.31, 1.10 |
+| A total takes the matches without sections first, and reads the column of lists only where sections differ | Totals, half | 2.20, 1.69 |
+| The same | Totals, partial | 15.4, 7.5 |
+| Positions are read only where all sections together add a match | Totals, partial | 7.5, 6.6 |
+| Catalog entries and layouts are prefetched for a batch | Totals, partial; short queries, partial | 6.6, 4.2; 2.6, 2.1 |
+| A cache of the last documents' readable sections | Short queries, partial | 2.6, 2.6. It serves the prefetched batches. |
+
+**Documents without sections,** on the commits before and after the first searchable sections, with equal results:
+
+| Measure | Before | After |
+| --- | --- | --- |
+| `benchmarks/engine` on 100,000 documents, median and range of 8 alternating runs, µs | 345 (311 to 494) | 351 (312 to 486) |
+| Indexing 20,000 documents in the same runs, ms | 947 (912 to 1,451) | 942 (922 to 1,235) |
+| Instructions of `benchmarks/engine` with 6,000 queries on 20,000 documents, in two runs under `cachegrind`, millions | 9,181, 9,172 | 9,319, 9,240 |
+| Instructions of indexing 10,000 documents without AVX2, millions | 6,438 | 6,434 |
+
+The times vary by far more than 2%, so only the instructions show that the goal is met. They include loading the catalog, and the Go runtime's share varies by about 1%.
+
+**Ranking across a body and its notes.** No such query misses its ticket any more, but 155 of 300 lack it among the first ten hits, against 108 in OpenSearch. Sections are not the cause: with the notes in the body, 157 do.
+A score has only the best chunk, and these queries have their words in different ones. Under the `document` chunker it is 131 with sections, and 102 with the notes in the body.
+Adding the best chunk of the sections to that of the body might close the gap, but a term's bound would have to count twice.

@@ -223,10 +223,7 @@ func TestNoPhraseMeasuresAnUnreadableSection(t *testing.T) {
 	scheme := mustParseScheme(t, `{"analyzer":{"tokenizer":"simple","filters":["stop_english"]}}`)
 	x := buildSectionedIndex(scheme, 0b10, "printer", "secret", "refund "+strings.Repeat("the ", segment.MinSectionGap-1)+"approved")
 	findHits := func(first string, stopWordCount int, last string) []Hit {
-		lookup := x.newLookup(parser.ParseQuery(scheme, `"`+first+strings.Repeat(" the", stopWordCount)+" "+last+`"`, false), true)
-		statistics, err := lookup.CollectStatistics()
-		require.NoError(t, err)
-		return x.findHits(t, lookup, Options{Statistics: statistics, Limit: 1})
+		return x.searchText(t, scheme, `"`+first+strings.Repeat(" the", stopWordCount)+" "+last+`"`)
 	}
 	for stopWordCount := range 6 * segment.MinSectionGap {
 		require.Empty(t, findHits("printer", stopWordCount, "refund"), "stopWordCount=%d", stopWordCount)
@@ -248,4 +245,36 @@ func TestTableOfStatisticsOmitsSections(t *testing.T) {
 		return table
 	}
 	require.Equal(t, buildTable().String(), buildTable(document.Section{Text: []byte("refund for the printer")}).String())
+}
+
+func (x *sectionedIndex) searchText(t *testing.T, scheme *analysis.Scheme, text string) []Hit {
+	lookup := x.newLookup(parser.ParseQuery(scheme, text, false), true)
+	statistics, err := lookup.CollectStatistics()
+	require.NoError(t, err)
+	return x.findHits(t, lookup, Options{Statistics: statistics, Limit: 1})
+}
+
+func TestNoAdjacencyMeasuresAnUnreadableSection(t *testing.T) {
+	scheme := getPreset(t, "english")
+	full, reduced := buildSectionedIndex(scheme, 0b10, "printer", "secret", "refund"), buildSectionedIndex(scheme, 1, "printer", "refund")
+	for stopWordCount := range 6 * segment.MinSectionGap {
+		text := "printer" + strings.Repeat(" the", stopWordCount) + " refund"
+		require.Equal(t, reduced.searchText(t, scheme, text), full.searchText(t, scheme, text), "stopWordCount=%d", stopWordCount)
+	}
+}
+
+func TestPartsOfIdentifiersMatchInASectionAsInABody(t *testing.T) {
+	scheme, random, matchCount := getPreset(t, "technical"), rand.New(rand.NewPCG(1, 0)), 0
+	for range 40 {
+		text, _ := generateSpelling(random, 3+random.IntN(8), "", "", "", "_", " ")
+		inBody, inSection := buildSectionedIndex(scheme, 0, text), buildSectionedIndex(scheme, 1, "", text)
+		for range 20 {
+			spelling, _ := generateSpelling(random, 2+random.IntN(3), "", "_", " ")
+			query := `"` + spelling + selectOne(random, `"`, `*"`)
+			expectedCount := len(inBody.searchText(t, scheme, query))
+			require.Len(t, inSection.searchText(t, scheme, query), expectedCount, "%s in %q", query, text)
+			matchCount += expectedCount
+		}
+	}
+	require.Greater(t, matchCount, 50)
 }

@@ -13,6 +13,8 @@ const (
 	maxRetainedTextBytes = 2 << 20
 	// fullTermCount exceeds the bound of the analyzer's cache by more than a batch of prose adds to it.
 	fullTermCount = 900_000
+	// fullPositionCount ends a batch of empty sections, which take positions without occurrences.
+	fullPositionCount = 1 << 27
 	// A process with one Builder takes about fixedMemoryBytes, and memoryBytesPerOccurrence for each token or variant of a batch.
 	fixedMemoryBytes         = 88 << 20
 	memoryBytesPerOccurrence = 15
@@ -70,7 +72,7 @@ func (b *Builder) SetStepHook(onStep func()) {
 func (b *Builder) IsFull(maxMemoryBytes int64) bool {
 	maxOccurrenceCount := max((maxMemoryBytes-fixedMemoryBytes)/memoryBytesPerOccurrence, minFullOccurrenceCount)
 	occurrenceCount := b.inverter.getOccurrenceCount() + b.sections.inverter.getOccurrenceCount() + b.runs.byteCount/runBytesPerOccurrence
-	return b.analyzer.GetTermCount() >= fullTermCount || int64(occurrenceCount) >= maxOccurrenceCount
+	return b.analyzer.GetTermCount() >= fullTermCount || int64(occurrenceCount) >= maxOccurrenceCount || b.writer.documents.positionCount >= fullPositionCount
 }
 
 // EstimateMemory returns about the bytes that b takes to finish the batch, and then retains.

@@ -84,3 +84,11 @@ func TestManyLargeSectionsAreIndexedInRuns(t *testing.T) {
 	require.Equal(t, 8, layout.FindSection(positions[len(positions)-1]))
 	require.Equal(t, NoTerm, built.FindTerm([]byte("zh")))
 }
+
+func TestEmptySectionsFillABatch(t *testing.T) {
+	builder, text := NewBuilder(mustParseScheme(t, "window")), Document{ID: "d", Sections: make([]document.Section, document.MaxSectionCount)}
+	for range fullPositionCount / (MinSectionGap * (document.MaxSectionCount - 1)) {
+		builder.Add(text)
+	}
+	require.True(t, builder.IsFull(1<<40))
+}
