@@ -67,8 +67,9 @@ func (ix *Index) isBlocked(class jobClass) bool {
 	}
 }
 
+// isScanning includes the units that this node builds for others.
 func (x *Indexer) isScanning() bool {
-	return x.units.ActiveUnitCount.Load() > 0 || x.GetUnsyncedBytes() > 0
+	return x.units.ActiveUnitCount.Load() > 0 || x.units.BuildCount.Load() > 0 || x.GetUnsyncedBytes() > 0
 }
 
 // getRewriteBytes returns what one pass may copy out of files with dead segments. A build that has space needs the disk more.
