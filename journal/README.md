@@ -18,6 +18,7 @@ are those of the commit and machine that an entry describes.
 | [The worker](worker.md) | Where does a build worker's time go, and what did each change gain? |
 | [Vector kernels of the worker](worker-kernels.md) | What did AVX-512 and prefetches gain, and what is left? |
 | [Decompression](decompression.md) | What would a decoder beside the library's gain for stored texts? |
+| [The cost of a build](build-cost.md) | Where do a machine's core-seconds go, what makes the tail, and which savings do not pay? |
 | [Remote workers](remote-workers.md) | Who builds for a copyset that searches saturate? |
 | [Workers and round trips](worker-yield.md) | Do the workers or the copies of a build delay requests, and what helps? |
 | [Indexing scheduler](indexing-scheduler.md) | How do organizations share indexing, and when is a segment file written and unmapped? |

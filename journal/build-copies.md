@@ -57,7 +57,7 @@ One unit of 112 MB in a store of 450 MB, with an empty page cache and no evictio
 
 ## First touches of the index cache: left as they are
 
-They took 15% of a node's CPU time on 100 virtual machines: 2 ns for each byte, or 4 ms for a huge page. The likely cause is the host's own page faults.
+[A reserve of pages](build-cost.md#first-touches) later moved them before the build. They took 15% of a node's CPU time on 100 virtual machines: 2 ns for each byte, or 4 ms for a huge page. The likely cause is the host's own page faults.
 
 | Option | Why not |
 | --- | --- |
