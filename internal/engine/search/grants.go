@@ -119,6 +119,23 @@ func (b *maskBuilder) listsAll(postingCount int) bool {
 	return true
 }
 
+// selectListedSegments returns those of segments that may have a readable document, if the user reads too few for most to have one.
+// Otherwise it returns all.
+func (s *planner) selectListedSegments(segments []snapshot) []snapshot {
+	const minSegmentCount, listedPerSegment = 8, 2
+	view := s.lookup.view
+	if len(view.segments) < minSegmentCount || !s.masks.listsAll(listedPerSegment*postingsPerListedDocument*len(view.segments)) {
+		return segments
+	}
+	s.listedSegments = s.listedSegments[:0]
+	for i := range segments {
+		if listed, isValid := s.masks.listDocuments(view, &segments[i]); !isValid || len(listed) > 0 {
+			s.listedSegments = append(s.listedSegments, segments[i])
+		}
+	}
+	return s.listedSegments
+}
+
 // estimateMaskCost returns the number of documents that can be rejected for the cost of one segment's mask.
 func (b *maskBuilder) estimateMaskCost(view *View) int {
 	setCount := len(b.grants.Sets)

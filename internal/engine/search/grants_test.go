@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/grant"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/parser"
+	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -141,4 +142,36 @@ func TestGrantsFindTheDocumentsThatHaveMovedSinceTheView(t *testing.T) {
 		views, snapshot.Version = append(views, index.GetView()), 2
 		requireAllFound(2 * len(documents))
 	}
+}
+
+func TestSearchOfFewGrantsFindsNoTermInOtherSegments(t *testing.T) {
+	const segmentCount, documentsPerSegment = 12, 50
+	scheme, index, random := mustParseScheme(t, analysis.BenchmarkSchemeJSON), NewIndex(), rand.New(rand.NewPCG(1, 1))
+	for first := Ordinal(0); first < segmentCount*documentsPerSegment; first += documentsPerSegment {
+		ordinals := make([]Ordinal, documentsPerSegment)
+		for i := range ordinals {
+			ordinals[i] = first + Ordinal(i)
+		}
+		addDocuments(index, segment.NewBuilder(scheme), random, ordinals...)
+	}
+	view, granted := index.GetView(), []uint32{160, 161, 420}
+	options := Options{Limit: 10, Accept: func(ordinal Ordinal, _ uint64) bool { return slices.Contains(granted, uint32(ordinal)) }}
+	for range 100 {
+		query := parser.ParseQuery(scheme, generateQuery(random), true)
+		options.Grants = nil
+		expected := searchView(t, view, query, options)
+		options.Grants = &testGrants{Snapshot: grant.Snapshot{Ordinals: granted}}
+		require.Equal(t, expected, searchView(t, view, query, options))
+	}
+
+	options.Statistics = Statistics{TitleFrequencies: []uint64{1}, ChunkFrequencies: []uint64{1}}
+	_, err := view.NewLookup(parser.ParseQuery(scheme, "absent", true).Plan).Search(t.Context(), options)
+	require.NoError(t, err)
+	var searched []int
+	visitCachedTerm(view.indexID, view.segments, []byte("absent"), func(i int, cached *termEntry) {
+		if cached.membershipID == view.segments[i].id {
+			searched = append(searched, i)
+		}
+	})
+	require.Equal(t, []int{3, 8}, searched)
 }

@@ -179,12 +179,13 @@ type planner struct {
 	minBoostFactors []float64
 	branchLists     []termList // of copyPlan
 	listPointers    []*termList
+	listedSegments  []snapshot
 }
 
-// readPostings sets the postings of the view's segments from first to end, except in those that lack a required term.
+// readPostings sets the postings of the view's segments from first to end, except in those that lack a required term or a listed document.
 func (s *planner) readPostings(first, end int) {
 	l, terms, t := s.lookup, s.query.Terms, &s.table
-	segments := l.view.segments[first:end]
+	segments := s.selectListedSegments(l.view.segments[first:end])
 	t.findTerms(l.view.indexID, segments, terms)
 	t.cacheTerms(l.view.indexID, segments, terms)
 	for i := range segments {
@@ -200,12 +201,15 @@ func (s *planner) readPostings(first, end int) {
 			}
 		}
 	}
-	s.allPostings = extendSlice(s.allPostings[:0], len(t.entries))
+	s.allPostings = extendSlice(s.allPostings[:0], (end-first)*len(terms))
 	l.postings, l.firstSource = s.allPostings, first
-	for i := range segments {
+	for i, sourceIndex := 0, first; i < len(segments); i++ {
+		for l.view.slots[sourceIndex] != segments[i].slot {
+			sourceIndex++
+		}
 		for index := range terms {
 			if location := t.entries[index*len(segments)+i].location; location != segment.NoTerm {
-				l.postings[i*len(terms)+index].Reset(segments[i].segment, location)
+				l.getPostings(sourceIndex)[index].Reset(segments[i].segment, location)
 			}
 		}
 	}
