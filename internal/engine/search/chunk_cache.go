@@ -32,17 +32,16 @@ func SetChunkCacheLimit(byteCount uint64) { chunkCache.SetMaximum(byteCount) }
 // GetChunkCacheBytes returns the memory of the process's chunk tables and impact maps.
 func GetChunkCacheBytes() uint64 { return chunkCache.WeightedSize() + sumImpactMapBytes(0) }
 
-// loadChunkTable returns that of s.source.
-func (s *planner) loadChunkTable() *segment.ChunkTable {
-	source, key := s.source.segment, chunkKey{s.lookup.view.indexID, s.source.id}
-	if source.GetTotals().Chunks+source.GetTotals().Documents < minCachedChunks {
-		return source.NewChunkTable()
+// loadChunkTable returns that of one of v's segments, inside a read. isNew means that the cache has lacked it.
+func (v *View) loadChunkTable(s *snapshot) (table *segment.ChunkTable, isNew bool) {
+	if totals := s.segment.GetTotals(); totals.Chunks+totals.Documents < minCachedChunks {
+		return s.segment.NewChunkTable(), false
 	}
+	key := chunkKey{v.indexID, s.id}
 	table, exists := chunkCache.GetIfPresent(key)
 	if !exists {
-		table = source.NewChunkTable()
-		s.lookup.Work += table.GetSize()
+		table = s.segment.NewChunkTable()
 		chunkCache.Set(key, table)
 	}
-	return table
+	return table, !exists
 }

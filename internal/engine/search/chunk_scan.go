@@ -80,7 +80,10 @@ func (s *chunkScanner) searchChunks() error {
 	}
 	s.sortLists()
 	s.recordUnmappedScan(s.plausible)
-	table := s.loadChunkTable()
+	table, isNew := s.lookup.view.loadChunkTable(s.source)
+	if isNew {
+		s.lookup.Work += table.GetSize()
+	}
 	defer s.release()
 	s.runs = listRuns(s.runs[:0], s.source.segment, table, s.plausible)
 	for runs := s.runs; len(runs) > 0 && sumBounds(s.lists) >= s.getMinTermScore(); runs = runs[len(s.window.runs):] {

@@ -118,11 +118,20 @@ func (v *View) ClaimDerivation() bool {
 // checkpoint about every millisecond, and stops at its first error. A damaged segment causes a *segment.CorruptionError.
 func (v *View) DeriveImpactMaps(checkpoint func() error) error {
 	defer v.lookups.isDerivationClaimed.Store(false)
-	for _, s := range v.segments {
-		if !v.isMappingDue(s) {
-			continue
+	due := slices.DeleteFunc(slices.Clone(v.segments), func(s snapshot) bool { return !v.isMappingDue(s) })
+	// A long query needs all chunk tables, and they take a hundredth of the time.
+	for _, s := range due {
+		if err := s.segment.Read(func() error {
+			v.loadChunkTable(&s)
+			return checkpoint()
+		}); err != nil {
+			return err
 		}
-		if limit := chunkCache.GetMaximum(); sumImpactMapBytes(0) >= limit && sumImpactMapBytes(s.lastRefusal.Load()) >= limit {
+	}
+	for _, s := range due {
+		if s.isDetached.Load() {
+			continue
+		} else if limit := chunkCache.GetMaximum(); sumImpactMapBytes(0) >= limit && sumImpactMapBytes(s.lastRefusal.Load()) >= limit {
 			s.unmappedReadCount.Store(0)
 			s.lastRefusal.Store(impactMapCache.refusalCount.Add(1))
 		} else if err := s.deriveImpactMaps(checkpoint); err != nil {

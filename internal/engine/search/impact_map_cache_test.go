@@ -61,6 +61,9 @@ func TestLongQueriesMakeImpactMapsDueAndAMergeKeepsThemDue(t *testing.T) {
 	require.NoError(t, merge.Run())
 	x.FinishMerge(merge)
 	require.True(t, x.GetView().ClaimDerivation())
+	require.NoError(t, x.GetView().DeriveImpactMaps(t.Context().Err))
+	_, isNew := x.GetView().loadChunkTable(&x.GetView().segments[0])
+	require.False(t, isNew)
 }
 
 // The cache is shared, so this test is not parallel.
