@@ -22,7 +22,7 @@ const (
 	minLoadParallelism = 8
 	// A node delays the last rounds of a load of minBatchedLoadBytes for up to loadBatchDelay, and reports no lag until then.
 	minBatchedLoadBytes = 8 << 20
-	loadBatchDelay      = 1100 * time.Millisecond
+	loadBatchDelay      = 3100 * time.Millisecond
 	pollInterval        = 100 * time.Millisecond
 )
 

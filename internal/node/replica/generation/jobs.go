@@ -23,7 +23,7 @@ func (ix *Index) selectQueue(submitted job) (class jobClass, flow string) {
 	switch {
 	case !isReady && submitted.class == roundClass:
 		return catchUpRoundClass, settings.Name
-	case !isReady && submitted.class == taskClass:
+	case !isReady && (submitted.class == taskClass || submitted.class == loadTaskClass):
 		return catchUpTaskClass, settings.Name
 	case !settings.Ready && submitted.class == persistClass:
 		return catchUpPersistClass, settings.Name
@@ -63,7 +63,7 @@ func (ix *Index) isBlocked(class jobClass) bool {
 		// Blocking these makes every edited organization stale, so it is the last resort.
 		return x.isHeapAbove(heapFactorForRounds)
 	default:
-		return x.isHeapAbove(heapFactorForTasks) && (class == taskClass || class == backgroundClass || class == roundClass)
+		return x.isHeapAbove(heapFactorForTasks) && (class == taskClass || class == loadTaskClass || class == backgroundClass || class == roundClass)
 	}
 }
 

@@ -3,6 +3,7 @@ package generation
 import (
 	"context"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,10 +12,16 @@ import (
 )
 
 // A bulk load into an organization that nobody searches is indexed in rounds whose segments are above the last tier of
-// the merge policy. Otherwise every replica would merge what the leader has indexed once.
+// the merge policy. Otherwise every replica would merge what the leader has indexed once. journal/load-rounds.md has the measurements.
 const (
-	loadRoundBytes   = 16 << 20
-	maxLoadTaskBytes = loadRoundBytes * 3 / 2
+	// A follower's batch is full first, so that one round of the leader covers the requests of all followers.
+	loadRoundBytes       = 16 << 20
+	leaderLoadRoundBytes = loadRoundBytes * 5 / 4
+	maxLoadTaskBytes     = loadRoundBytes * 3 / 2
+	// While a node defers at most deferredBytesPerCore, its batches last up to searchRetention, and otherwise up to maxBatchAge.
+	deferredBytesPerCore = 128 << 20
+	// A load has ended after this many maintenance intervals without a record. Its writers all pause while they wait for one round.
+	maxIdleLoadIntervals = 5
 	// A smaller load leaves too few segments for a merge.
 	minLoadBytes = loadRoundBytes / 2
 	// Searches wait up to maxLoadWait longer for such a round, and keep the next ones small for searchRetention.
@@ -33,6 +40,8 @@ type loadState struct {
 	// firstTimestamp is that of its first record.
 	deferredBytes  int
 	firstTimestamp keyspace.Timestamp
+	// fullBytes is the deferredBytes of a full batch, for this replica's role at that record.
+	fullBytes int
 	// dueTimestamp is that of the latest change which must not wait for a full batch.
 	dueTimestamp keyspace.Timestamp
 	// isLoadRound means that the last round was claimed with deferred text.
@@ -41,12 +50,18 @@ type loadState struct {
 	waitEnd time.Time
 }
 
+func (l *loadState) isFull() bool { return l.deferredBytes > 0 && l.deferredBytes >= l.fullBytes }
+
 const allChanges keyspace.Timestamp = math.MaxUint64
 
 // NotifyLoad is NotifyChanges for a log record with several operations, whose texts for orgs[i] have textBytes[i].
 func (ix *Index) NotifyLoad(orgs []*catalog.Org, textBytes []int, clock keyspace.Timestamp) {
+	fullBytes := loadRoundBytes
+	if ix.isLeaderOfPeers() {
+		fullBytes = leaderLoadRoundBytes
+	}
 	for i, org := range orgs {
-		if o := ix.findOrgIndex(org); o != nil && !o.deferLoad(textBytes[i], clock) {
+		if o := ix.findOrgIndex(org); o != nil && !o.deferLoad(textBytes[i], fullBytes, clock) {
 			o.scheduleRound()
 		}
 	}
@@ -55,8 +70,8 @@ func (ix *Index) NotifyLoad(orgs []*catalog.Org, textBytes []int, clock keyspace
 	ix.NotifyChanges(nil, clock)
 }
 
-// deferLoad reports whether the round for a record of textBytes may be delayed.
-func (o *orgIndex) deferLoad(textBytes int, timestamp keyspace.Timestamp) bool {
+// deferLoad reports whether it has added a record of textBytes to the batch, whose round it then schedules at fullBytes.
+func (o *orgIndex) deferLoad(textBytes, fullBytes int, timestamp keyspace.Timestamp) bool {
 	o.scheduleMutex.Lock()
 	defer o.scheduleMutex.Unlock()
 	load := &o.load
@@ -67,17 +82,41 @@ func (o *orgIndex) deferLoad(textBytes int, timestamp keyspace.Timestamp) bool {
 	if textBytes == 0 || load.totalBytes < minLoadBytes || time.Since(load.searchTime) < searchRetention || !o.owner.indexer.allowsLoadRounds || o.owner.isBlocked(roundClass) {
 		return false
 	}
-	o.owner.indexer.isLoading.Store(true)
+	o.owner.indexer.idleLoadIntervals.Store(0)
 	if load.deferredBytes == 0 {
-		load.firstTimestamp, load.waitEnd = timestamp, time.Time{}
+		load.firstTimestamp, load.fullBytes, load.waitEnd = timestamp, fullBytes, time.Time{}
 	}
-	if load.deferredBytes += textBytes; load.deferredBytes >= loadRoundBytes {
-		return false
-	}
-	if !o.hasRound {
-		o.startBatchLocked()
+	if load.deferredBytes += textBytes; !o.hasRound {
+		o.continueRoundsLocked()
 	}
 	return true
+}
+
+// subtractCopiedText makes a follower's batch start where the leader's does, after a copy has brought textBytes of it.
+func (o *orgIndex) subtractCopiedText(textBytes int) {
+	o.scheduleMutex.Lock()
+	defer o.scheduleMutex.Unlock()
+	// The changes stay in the backlog, so the batch must not become empty.
+	o.load.deferredBytes -= min(textBytes, max(o.load.deferredBytes-1, 0))
+}
+
+// getMaxLoadAge returns the age at which the batches of the loads of indexes end.
+func (x *Indexer) getMaxLoadAge(indexes []*Index) time.Duration {
+	deferredBytes := 0
+	for _, ix := range indexes {
+		for _, o := range ix.getBusyOrgIndexes() {
+			o.scheduleMutex.Lock()
+			deferredBytes += o.load.deferredBytes
+			o.scheduleMutex.Unlock()
+		}
+	}
+	switch {
+	case x.idleLoadIntervals.Add(1) > maxIdleLoadIntervals:
+		return 0
+	case deferredBytes > x.maxDeferredBytes:
+		return maxBatchAge
+	}
+	return searchRetention
 }
 
 // requestRoundLocked makes the changes up to timestamp due, now or after the running round.
@@ -87,9 +126,9 @@ func (o *orgIndex) requestRoundLocked(timestamp keyspace.Timestamp) {
 	}
 }
 
-// continueRoundsLocked is scheduleRoundLocked, unless the whole backlog is deferred. No round may be running.
+// continueRoundsLocked is scheduleRoundLocked, unless the whole backlog is a batch that is not full. No round may be running.
 func (o *orgIndex) continueRoundsLocked() {
-	if backlog := o.subscription.GetBacklog(); o.load.deferredBytes == 0 || backlog.IsEmpty() || !backlog.IsAfter(o.load.dueTimestamp) {
+	if backlog := o.subscription.GetBacklog(); o.load.deferredBytes == 0 || o.load.isFull() || backlog.IsEmpty() || !backlog.IsAfter(o.load.dueTimestamp) {
 		o.scheduleRoundLocked()
 	} else {
 		o.startBatchLocked()
@@ -101,7 +140,7 @@ func (o *orgIndex) continueRoundsLocked() {
 func (ix *Index) WaitForWrite(ctx context.Context, org *catalog.Org, timestamp keyspace.Timestamp) {
 	o := ix.getOrgIndex(org)
 	o.scheduleMutex.Lock()
-	isDeferred := o.load.deferredBytes > 0 && timestamp >= o.load.firstTimestamp && timestamp > o.load.dueTimestamp
+	isDeferred := o.load.deferredBytes > 0 && !o.load.isFull() && timestamp >= o.load.firstTimestamp && timestamp > o.load.dueTimestamp
 	o.scheduleMutex.Unlock()
 	if !isDeferred {
 		ix.WaitForWatermark(ctx, org, timestamp)
@@ -130,14 +169,36 @@ func (o *orgIndex) requestLoadRound(isSearch bool) (extension time.Duration, has
 	return max(0, time.Until(load.waitEnd)), true
 }
 
-// getTaskBytes returns the size of the tasks of the claimed round. Only small ones run in parallel, so a search gets
-// those, and so does a replica that has fallen behind.
-func (o *orgIndex) getTaskBytes(roundBytes int) int {
+// isInUnsearchedLoadRound reports whether the last round is one of a load, and no search waits for it.
+func (o *orgIndex) isInUnsearchedLoadRound() bool {
 	o.scheduleMutex.Lock()
 	defer o.scheduleMutex.Unlock()
-	if !o.load.isLoadRound || o.load.isSearched.Load() || roundBytes > 2*maxLoadTaskBytes {
+	return o.load.isLoadRound && !o.load.isSearched.Load() && time.Since(o.load.searchTime) >= searchRetention
+}
+
+// getTaskBytes returns the size of the tasks of the claimed round. A search gets small ones, since more of those run in parallel.
+func (o *orgIndex) getTaskBytes(roundBytes int) int {
+	if !o.isInUnsearchedLoadRound() {
 		return maxTaskBytes
+	}
+	if roundBytes > 2*maxLoadTaskBytes {
+		// A replica that has fallen behind needs all of its cores, also with little memory.
+		return o.owner.indexer.parallelLoadTaskBytes
 	}
 	// Equal parts leave no small remainder.
 	return max(maxTaskBytes, min(roundBytes/(roundBytes/maxLoadTaskBytes+1)+maxInlineRoundBytes, maxLoadTaskBytes))
+}
+
+// sortByAudience gives the documents of each task the order that a merge would, since none follows.
+func sortByAudience(view *catalog.View, tasks []task) {
+	for _, planned := range tasks {
+		order := make([]uint64, len(planned.ordinals))
+		for i, ordinal := range planned.ordinals {
+			order[i] = uint64(view.GetAudienceKey(ordinal))<<32 | uint64(ordinal)
+		}
+		slices.Sort(order)
+		for i, sortKey := range order {
+			planned.ordinals[i] = catalog.Ordinal(sortKey)
+		}
+	}
 }

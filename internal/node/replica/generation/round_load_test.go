@@ -3,6 +3,7 @@ package generation
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 const loadRecordBytes = loadRoundBytes / 4
@@ -66,25 +68,78 @@ func (f *fixture) requireDeferred(timestamp keyspace.Timestamp) {
 	require.True(f, o.getScheduledBacklog().IsEmpty(), "a batch must not count as lag")
 }
 
-func TestLoadIsIndexedOnceItsBatchIsFullAndFollowersCopyIt(t *testing.T) {
-	set, leader, follower := newServingReplicas(t)
-	// The text exceeds an ordinary task.
+// applyLoadRecords applies records first to last of a load whose batches exceed an ordinary task, and returns the last timestamp.
+func (f *fixture) applyLoadRecords(first, last int) (timestamp keyspace.Timestamp) {
 	body := strings.Repeat("some text ", maxTaskBytes/10/alwaysBulkDocuments/2)
-	for _, f := range []*fixture{leader, follower} {
-		f.startLoad()
+	for record := first; record <= last; record++ {
+		timestamp = f.applyLoadRecord(newPuts(fmt.Sprint(record), alwaysBulkDocuments, body), loadRecordBytes)
 	}
-	for _, f := range []*fixture{leader, follower} {
-		o := f.index.getOrgIndex(f.catalog.GetOrg(org))
-		for record := range 3 {
-			f.requireDeferred(f.applyLoadRecord(newPuts(fmt.Sprint(record), alwaysBulkDocuments, body), loadRecordBytes))
-		}
-		last := f.applyLoadRecord(newPuts("last", alwaysBulkDocuments, body), loadRecordBytes)
-		f.index.WaitForWrite(t.Context(), o.org, last)
-		require.True(t, o.subscription.GetBacklog().IsEmpty(), "the writer that fills a batch waits for it")
+	return timestamp
+}
+
+func TestLoadIsIndexedOnceAFollowersBatchIsFull(t *testing.T) {
+	set, leader, follower := newServingReplicas(t)
+	leaderIndex, followerIndex := leader.startLoad(), follower.startLoad()
+	leader.requireDeferred(leader.applyLoadRecords(1, 4))
+	follower.requireDeferred(follower.applyLoadRecords(1, 3))
+	follower.index.WaitForWrite(t.Context(), followerIndex.org, follower.applyLoadRecords(4, 4))
+	for f, o := range map[*fixture]*orgIndex{leader: leaderIndex, follower: followerIndex} {
+		require.True(t, o.subscription.GetBacklog().IsEmpty())
 		require.Equal(t, 2, o.countSegments())
 		f.requireIndexEqualsStore()
 	}
 	require.EqualValues(t, 2, set.copiedFileCount.Load())
+
+	leader.requireDeferred(leader.applyLoadRecords(5, 8))
+	leader.index.WaitForWrite(t.Context(), leaderIndex.org, leader.applyLoadRecords(9, 9))
+	require.True(t, leaderIndex.subscription.GetBacklog().IsEmpty(), "the writer that fills the leader's batch waits for it")
+	require.Equal(t, 3, leaderIndex.countSegments())
+}
+
+func TestFollowersBatchStartsWhereTheCopiedSegmentEnds(t *testing.T) {
+	set, leader, follower := newServingReplicas(t)
+	leader.startLoad()
+	o := follower.startLoad()
+	leader.applyLoadRecords(1, 4)
+	later := newPuts("later", alwaysBulkDocuments, "text")
+	laterBytes := int(later[0].Content.TextBytes) * len(later)
+	leader.applyLoadRecord(later, laterBytes)
+	// The follower applies the last record after it has planned its round.
+	set.damageCopy = func([]byte) error {
+		follower.applyLoadRecord(later, laterBytes)
+		return nil
+	}
+	follower.index.WaitForWrite(t.Context(), o.org, follower.applyLoadRecords(1, 4))
+	o.scheduleMutex.Lock()
+	deferredBytes := o.load.deferredBytes
+	o.scheduleMutex.Unlock()
+	require.Equal(t, 1, deferredBytes)
+	follower.index.WaitForWatermark(t.Context(), o.org, keyspace.Timestamp(follower.writer.State.Clock))
+	follower.requireIndexEqualsStore()
+	require.Equal(t, 2, o.countSegments())
+}
+
+func TestWaitForTheLeadersRoundIsRenewedOnlyForALoadWithoutSearches(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		measureWait := func(isLoadRound bool, searchDelay time.Duration) time.Duration {
+			o, start := &orgIndex{load: loadState{isLoadRound: isLoadRound}}, time.Now()
+			defer time.AfterFunc(searchDelay, o.recordSearch).Stop()
+			ctx, cancel := o.limitRoundWait(t.Context(), time.Second)
+			defer cancel()
+			<-ctx.Done()
+			return time.Since(start)
+		}
+		require.Equal(t, time.Second, measureWait(false, time.Hour))
+		require.Equal(t, loadWaitFactor*time.Second, measureWait(true, time.Hour))
+		require.Equal(t, 2*time.Second, measureWait(true, 1500*time.Millisecond))
+	})
+}
+
+func TestLoadBatchOutlastsTheWritingOfSegments(t *testing.T) {
+	f, _ := newLoadFixture(t)
+	timestamp := f.applyLoadRecord(newPuts("deferred", alwaysBulkDocuments, "text"), loadRecordBytes)
+	require.NoError(t, f.index.persistSegments(math.MaxInt64))
+	f.requireDeferred(timestamp)
 }
 
 func TestLoadBatchEndsForWhoeverNeedsIt(t *testing.T) {
@@ -97,12 +152,21 @@ func TestLoadBatchEndsForWhoeverNeedsIt(t *testing.T) {
 			f.applyLoadRecord([]*pb.Operation{storetest.NewDelete(org, "first-0", 2)}, 0)
 		},
 		"a pause of the load": func(f *fixture, _ *orgIndex, timestamp keyspace.Timestamp) {
-			f.indexer.maintainIndexes()
+			for range maxIdleLoadIntervals {
+				f.indexer.maintainIndexes()
+			}
 			f.requireDeferred(timestamp)
 			f.indexer.maintainIndexes()
 		},
 		"its age": func(f *fixture, o *orgIndex, _ keyspace.Timestamp) {
+			o.batch.startTime = time.Now().Add(-searchRetention)
+			f.indexer.maintainIndexes()
+		},
+		"the node's total": func(f *fixture, o *orgIndex, timestamp keyspace.Timestamp) {
 			o.batch.startTime = time.Now().Add(-maxBatchAge)
+			f.indexer.maintainIndexes()
+			f.requireDeferred(timestamp)
+			f.indexer.maxDeferredBytes = loadRecordBytes - 1
 			f.indexer.maintainIndexes()
 		},
 	} {
@@ -173,7 +237,11 @@ func TestNoChangeStaysUnindexedWhateverFollowsADeferredRecord(t *testing.T) {
 }
 
 func TestReplicaThatIsBehindALoadIndexesInParallel(t *testing.T) {
-	o := &orgIndex{load: loadState{isLoadRound: true}}
-	require.GreaterOrEqual(t, o.getTaskBytes(loadRoundBytes), loadRoundBytes)
-	require.Equal(t, maxTaskBytes, o.getTaskBytes(10*loadRoundBytes))
+	f, o := newLoadFixture(t)
+	o.load.isLoadRound = true
+	require.GreaterOrEqual(t, o.getTaskBytes(leaderLoadRoundBytes), leaderLoadRoundBytes)
+	queue := &f.indexer.scheduler.queues[loadTaskClass]
+	require.LessOrEqual(t, int64(o.getTaskBytes(10*loadRoundBytes)), max(maxTaskBytes, queue.maxRunningCost/int64(queue.maxRunningCount)))
+	o.recordSearch()
+	require.Equal(t, maxTaskBytes, o.getTaskBytes(loadRoundBytes))
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -31,8 +32,10 @@ const (
 	sharedRetention = 5 * time.Second
 	maxSharedBytes  = 64 << 20
 	// The leader waits up to leaderRoundWait for its own round. A follower gives up after roundCopyTimeout.
-	leaderRoundWait   = time.Second
-	roundCopyTimeout  = 1500 * time.Millisecond
+	leaderRoundWait  = time.Second
+	roundCopyTimeout = 1500 * time.Millisecond
+	// For a load that nobody searches, both wait loadWaitFactor times as long. Indexing it again would slow down busy nodes further.
+	loadWaitFactor    = 4
 	clockPollInterval = time.Millisecond
 )
 
@@ -97,12 +100,25 @@ func (q *recentSegments) findSegments(o *orgIndex, timestamps timestampRange) (e
 	return entries
 }
 
+func (ix *Index) isLeaderOfPeers() bool {
+	self, leader, voters := ix.peers.GetNodes()
+	return self == leader && len(voters) > 1
+}
+
+// limitRoundWait returns a context that ends after timeout. It renews timeout while the round is that of a load that nobody searches.
+func (o *orgIndex) limitRoundWait(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, loadWaitFactor*timeout)
+	go func() {
+		defer cancel()
+		for ctxtime.TrySleep(ctx, timeout) && o.isInUnsearchedLoadRound() {
+		}
+	}()
+	return ctx, cancel
+}
+
 // shareSegment must precede the publication of built, which is what a waiting follower waits for.
 func (o *orgIndex) shareSegment(built *segment.Segment) {
-	if built.GetDocumentCount() < minSharedDocuments {
-		return
-	}
-	if self, leader, voters := o.owner.peers.GetNodes(); self == leader && len(voters) > 1 {
+	if built.GetDocumentCount() >= minSharedDocuments && o.owner.isLeaderOfPeers() {
 		o.owner.indexer.recentSegments.addSegment(recentSegment{ownedSegment{o, built}, getTextTimestamps(built), time.Now()})
 	}
 }
@@ -117,16 +133,20 @@ func (ix *Index) waitForClock(ctx context.Context, timestamp keyspace.Timestamp)
 
 // sendRound sends the recent segments that have texts of the requested interval.
 func (ix *Index) sendRound(ctx context.Context, request *pb.RoundInterval, response io.Writer) error {
-	ctx, cancel := context.WithTimeout(ctx, leaderRoundWait)
+	start := time.Now()
+	clockCtx, cancel := context.WithTimeout(ctx, leaderRoundWait)
 	defer cancel()
 	timestamps := timestampRange{keyspace.Timestamp(request.FirstTimestamp), keyspace.Timestamp(request.LastTimestamp)}
-	ix.waitForClock(ctx, timestamps.last)
+	ix.waitForClock(clockCtx, timestamps.last)
 	org := ix.catalog.GetOrg(request.Org)
 	if org == nil {
 		return nil
 	}
+	o := ix.getOrgIndex(org)
+	ctx, cancel = o.limitRoundWait(ctx, leaderRoundWait-time.Since(start))
+	defer cancel()
 	ix.WaitForWatermark(ctx, org, timestamps.last)
-	return segment.WriteFile(response, ix.indexer.recentSegments.findSegments(ix.getOrgIndex(org), timestamps))
+	return segment.WriteFile(response, ix.indexer.recentSegments.findSegments(o, timestamps))
 }
 
 // startCopy reports whether it has taken over tasks, to copy their documents from the leader first.
@@ -160,7 +180,7 @@ func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
 			}
 		}
 	}
-	ctx, cancel := context.WithTimeout(ix.context, roundCopyTimeout)
+	ctx, cancel := o.limitRoundWait(ix.context, roundCopyTimeout)
 	defer cancel()
 	var data bytes.Buffer
 	request := &pb.CopySegmentsRequest{Round: &pb.RoundInterval{
@@ -177,7 +197,7 @@ func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
 	adopted := map[catalog.Ordinal]bool{}
 	for _, entry := range entries {
 		ix.waitForClock(ctx, getTextTimestamps(entry.Segment).last)
-		r.adoptSegment(entry.Segment, adopted)
+		o.subtractCopiedText(r.adoptSegment(entry.Segment, adopted))
 	}
 	for i := range tasks {
 		planned := &tasks[i]
@@ -193,14 +213,19 @@ func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
 }
 
 // adoptSegment adds the current, missing documents of copied to the index and to adopted. One that
-// is later than the round's view is pending in the subscription, so another round follows.
-func (r *round) adoptSegment(copied *segment.Segment, adopted map[catalog.Ordinal]bool) {
+// is later than the round's view is pending in the subscription, so another round follows. laterBytes is the text of those.
+func (r *round) adoptSegment(copied *segment.Segment, adopted map[catalog.Ordinal]bool) (laterBytes int) {
 	o := r.orgIndex
 	documents := o.findDocuments(copied, nil)
+	current := o.org.GetView()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.addMissingLocked(copied, documents, func(added currentDocument) {
 		adopted[added.ordinal] = true
-		r.isPastView = r.isPastView || added.textTimestamp != r.view.GetDocument(added.ordinal).TextTimestamp
+		if added.textTimestamp != r.view.GetDocument(added.ordinal).TextTimestamp {
+			r.isPastView = true
+			laterBytes += int(current.GetDocument(added.ordinal).TextBytes)
+		}
 	})
+	return laterBytes
 }
