@@ -43,7 +43,6 @@ Putting a small split organization on one copyset saves calls, but it is what ma
 | A partition with 1.4 times a mean node's searches on each voter gets three readers, in one copyset, when the load has ended | With one or two, their nodes gave up single replicas: 24 nodes had 3.1 to 3.6 peers in place of 2, and settled in 45 to 70 s. |
 | Readers count as data | Their nodes have no more to build than the others. They still add 12% to the bytes that a build copies. |
 | The measured share of the traffic can only lower the expectation | A large organization that nobody searches loses its readers. A small busy one gets them by [the measured load](readers.md), as before. |
-| A reader for a measured load needs 1.6 times the other nodes' searches, in place of 1.4 | The expected layout leaves the busiest nodes 1.3 times the mean, and waits for a core inflate that. 1.6 is about 1.3 times the CPU use. Not measured. |
 | A partition's moves to another copyset are judged together | Peers of a node fell from 4.9 to 2.9, and the busiest node from 1.56 to 1.16, with a better choice of the readers' nodes. |
 | The busiest nodes may exchange two partitions | Of 24 runs of `TestSearchesAndLeadersOfLargeOrganizationsSpreadOut`, 12 ended over 1.2 times the mean without exchanges, and one with them. That one had a partition of two split organizations, of which only the first was counted. |
 | A node with 9% too much data may exchange two as well, once nothing else moves | If a tenth of the nodes are too late to take a reader, the worst case fell from 1.18 times the mean data to 1.08. |
@@ -77,7 +76,36 @@ A round of the planner at 1,000 nodes takes 150 to 180 ms in place of 70. **The 
 ## On real processes
 
 One run had 49 nodes on three cores, with 650 MB whose sizes the controller saw multiplied by 256. The largest organization's four partitions each got three readers before the traffic, three of those sets in one copyset,
-and the nodes' directories had 85 to 94 MB. No answer violated a promise. The machine was overloaded, so that run says nothing of durations or latency. **The layout has not run on separate machines.**
+and the nodes' directories had 85 to 94 MB. No answer violated a promise. The machine was overloaded, so that run says nothing of durations or latency.
+
+## On 100 machines
+
+One run of 7f70dbab loaded in 251 s and settled 95 s later, with 24 readers and 11.0 to 11.7 GB on 97 nodes. The fullest disk kept 5.7 GB, against 1.2 before. At the full load, the busiest machine used 6.8 cores and the mean about 5.5.
+**The run was still worse than the previous one,** with a p99 of 490 ms in the build. Searches had become half as costly again for reasons outside the layout, and the layout had three faults.
+
+| Fault | Cause | Now |
+| --- | --- | --- |
+| 220 moves in the first minute of traffic, and more after the drop | Three readers for the measured load came within 9 s, on cold nodes. Each put its node 30 to 45% above the mean, and raised the mean for all nodes that balancing had left right at their limit. | A node must exceed its limit by a margin, which is 7 points under traffic. Two partitions of 100 nodes then move at a time, none for peers, and none in a build. |
+| Those readers | The time in searches includes waits for a core: 1.5 to 1.6 times the mean was only 1.15 to 1.2 times its CPU use. | A reader needs 1.8 times the other nodes' load, in place of 1.4. |
+| One node held a reader beside a partition of the second largest organization, and 15 beside a smaller one | A reader needed about 10 GB free on its node before any partition had left, and a move of 5 GB needed 11, which is about what a node had. That cause is inferred. The limit also allowed a quarter more searches than one reader has. | The cluster as a whole needs the space for builds, and a move that of the measured replica. The limit is 5% above one reader once the load has ended. |
+
+**These corrections have run only in the model.** Limits that were wider at rest made the planner loop, since a move for peers then undid one for data. So the margin only decides whether a move starts.
+
+### Fewer partitions still?
+
+In that run, a replica of the largest organization took 2.2 to 2.6 ms a search, and 2.65 cores. With the fitted slope, a partition of 10 GB takes 1.45 times as long. Writes cost a node about 0.1 cores for each GB.
+These are extrapolations from that run.
+
+| Partitions; replicas of each | Cores of their nodes | Mean node | Text on a node, GB |
+| --- | --- | --- | --- |
+| 8; 6, as it ran | 6.3 | 5.5 | 11.4 |
+| 8; 9 | 5.7 | 5.7 | 12.6 |
+| 4; 9 | 6.5 | 5.1 | 12.6 |
+| 4; 12 | 5.9 | 5.2 | 13.8 |
+
+Larger partitions save CPU time in the mean, but a node's load is the queries times the cost of one search over the replicas. So four partitions relieve their nodes only with 12 replicas, for a fifth more bytes in each build.
+Their load would also end later: with eight, it already waited over a minute for that organization alone. Neither was built.
+For the other organizations, 80 and 100% of a node's mean in place of 60 saved 0.08 and 0.11 cores in the model. A skewed load then took 238 and 250 s in place of 214, and its peak was 2.1 and 2.4 in place of 1.7.
 
 ## What failed
 

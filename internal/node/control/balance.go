@@ -14,9 +14,14 @@ const (
 	maxSearchExcessPercent = 10
 	// searchMarginDivisor keeps edits from moving a partition back and forth between two nodes that differ by its load.
 	searchMarginDivisor = 64
-	// The heaviest copyset sets the duration of a build. While one runs, only a large deviation is worth a move.
+	// The heaviest copyset sets the duration of a build. While one runs, only a node far below the mean, such as a new one, gets data.
 	maxWeightDeviationPercent      = 3
 	maxBuildWeightDeviationPercent = 30
+	// A copy delays the requests of six nodes. So once reads take busyShare of the cores, a node may exceed the limits by busyMarginPercent,
+	// and one partition moves at a time for every nodesPerBusyMove nodes.
+	busyShare, busyMarginPercent, nodesPerBusyMove = 0.1, 7, 50
+	// While nothing moves, that margin is restMarginPercent. Balancing leaves many nodes right at the limits, and edits would set it off again.
+	restMarginPercent = 1
 	// Nor is a deviation that a node outgrows in 1/growthDeviationDivisor of growthHorizon, which is about the duration of a move.
 	growthDeviationDivisor = 4
 	// An exchange copies two large partitions to shift their difference, so it needs exchangeDeviationFactor times the deviation.
@@ -24,8 +29,8 @@ const (
 	exchangeDeviationFactor, minExchangeDivisor = 3, 8
 	// minPartitionsPerCall partitions of any organization may share a node, so that its queries make fewer calls, unless they are costly to search.
 	minPartitionsPerCall = 2
-	// A node may always have costlyCallPercent of the search load of such a partition. With 100, three times as much data moved.
-	costlyCallPercent = 125
+	// A node may always have costlyCallPercent of the search load of such a partition, and more during a load, which otherwise moved three times as much data.
+	costlyCallPercent, growingCallPercent = 105, 125
 	// lightCandidateCount is the number of the lightest nodes of each zone that are compared as the target of a move.
 	lightCandidateCount = 4
 	// exchangeCandidateCount is the number of the largest partitions of a node that are compared for an exchange.
@@ -35,12 +40,17 @@ const (
 // balanceLimits are the loads within which a node counts as balanced.
 type balanceLimits struct {
 	minWeight, maxWeight, maxSearchLoad, maxPeerCount int
+	// Only a node that is outside them by these margins starts a move.
+	weightMargin, searchMargin int
 	// A node exchanges partitions above the search load minExchangeLoad, or above minExchangeWeight.
 	minExchangeLoad, minExchangeWeight int
 	// isGrowing means that some node will gain more than maxWeightDeviationPercent of the mean within growthHorizon.
 	isBuilding, isGrowing bool
 	// isAtRest means that no load, build or move runs. Until then, ordinary moves may yet even out the data.
 	isAtRest bool
+	// isBusy means that only as many partitions may start to move as moveBudget allows, unless their target is under minUrgentWeight.
+	isBusy                      bool
+	moveBudget, minUrgentWeight int
 }
 
 func (p *planner) computeLimits() balanceLimits {
@@ -54,30 +64,34 @@ func (p *planner) computeLimits() balanceLimits {
 		}
 		maxGrowth, greatestSearchLoad, greatestWeight = max(maxGrowth, growth), max(greatestSearchLoad, node.searchLoad), max(greatestWeight, node.weight)
 	}
-	for _, group := range p.groups {
-		if group.isCostlyToSearch() {
-			maxCallWeight = max(maxCallWeight, group.replicaSearchWeight*costlyCallPercent/100)
-		} else {
-			maxCallWeight = max(maxCallWeight, minPartitionsPerCall*group.replicaSearchWeight)
-		}
-	}
 	nodeCount = max(nodeCount, 1)
-	isBuilding, deviationPercent := slices.ContainsFunc(p.next.Configuration.Generations, isIndexingUnready), maxWeightDeviationPercent
-	if isBuilding {
-		deviationPercent = maxBuildWeightDeviationPercent
+	limits := balanceLimits{
+		maxPeerCount: 2 * (int(p.next.ReplicaCount) - 1), moveBudget: max(1, nodeCount/nodesPerBusyMove),
+		isBuilding: slices.ContainsFunc(p.next.Configuration.Generations, isIndexingUnready), isGrowing: 100*maxGrowth*nodeCount > maxWeightDeviationPercent*totalWeight,
 	}
-	deviationPercent = max(deviationPercent, min(100*maxGrowth*nodeCount/growthDeviationDivisor/max(totalWeight, 1), maxBuildWeightDeviationPercent))
-	totalDeviation := (totalWeight - replicaCount*minPartitionWeight) * deviationPercent / 100
-	maxSearchLoad := max(totalSearchLoad*(100+maxSearchExcessPercent)/(100*nodeCount), maxCallWeight)
-	isGrowing := 100*maxGrowth*nodeCount > maxWeightDeviationPercent*totalWeight
-	isChanging := func(group *plannedGroup) bool { return group.hasMoves() || !group.isSettled }
-	return balanceLimits{
-		minWeight: (totalWeight - totalDeviation) / nodeCount, maxWeight: (totalWeight + totalDeviation) / nodeCount,
-		maxSearchLoad: maxSearchLoad, minExchangeLoad: max(maxSearchLoad, (maxSearchLoad+greatestSearchLoad)/2),
-		minExchangeWeight: max(totalWeight+exchangeDeviationFactor*totalDeviation, (totalWeight+greatestWeight*nodeCount)/2) / nodeCount,
-		maxPeerCount:      2 * (int(p.next.ReplicaCount) - 1), isBuilding: isBuilding,
-		isGrowing: isGrowing, isAtRest: !isGrowing && !isBuilding && !slices.ContainsFunc(p.groups, isChanging),
+	limits.isAtRest, limits.isBusy = !limits.isGrowing && !limits.isBuilding, !limits.isGrowing && (limits.isBuilding || p.observed.isAboveShare(busyShare))
+	for _, group := range p.groups {
+		callPercent := 100 * minPartitionsPerCall
+		if group.isCostlyToSearch() {
+			callPercent = max(costlyCallPercent, growingCallPercent*convertToRank(limits.isGrowing))
+		}
+		maxCallWeight = max(maxCallWeight, group.replicaSearchWeight*callPercent/100)
+		limits.isAtRest, limits.moveBudget = limits.isAtRest && group.isSettled && !group.hasMoves(), limits.moveBudget-convertToRank(group.hasMoves())
 	}
+	marginPercent := max(restMarginPercent*convertToRank(limits.isAtRest), busyMarginPercent*convertToRank(limits.isBusy && !limits.isBuilding))
+	deviationPercent := max(maxWeightDeviationPercent, min(100*maxGrowth*nodeCount/growthDeviationDivisor/max(totalWeight, 1), maxBuildWeightDeviationPercent))
+	if limits.isBuilding {
+		deviationPercent, limits.moveBudget = maxBuildWeightDeviationPercent, 0
+	}
+	getWeightAt := func(percent int) int {
+		return (totalWeight + (totalWeight-replicaCount*minPartitionWeight)*percent/100) / nodeCount
+	}
+	limits.minWeight, limits.maxWeight, limits.minUrgentWeight = getWeightAt(-deviationPercent), getWeightAt(deviationPercent), getWeightAt(-maxBuildWeightDeviationPercent)
+	limits.minExchangeWeight = max(getWeightAt(exchangeDeviationFactor*deviationPercent), (getWeightAt(0)+greatestWeight)/2)
+	limits.maxSearchLoad = max(totalSearchLoad*(100+maxSearchExcessPercent)/(100*nodeCount), maxCallWeight)
+	limits.weightMargin, limits.searchMargin = getWeightAt(marginPercent)-getWeightAt(0), limits.maxSearchLoad*marginPercent/100
+	limits.minExchangeLoad = max(limits.maxSearchLoad, (limits.maxSearchLoad+greatestSearchLoad)/2)
+	return limits
 }
 
 // balanceReplicas gives each node, heaviest first, one move in turn.
@@ -106,7 +120,7 @@ func (p *planner) startBestMove(source *plannedNode) bool {
 	if best.reason != searchReason && source.searchLoad > p.limits.minExchangeLoad {
 		best.keepBetter(p.findBestExchange(source, groups, searchCriterion))
 	}
-	if best.reason == "" && source.weight > p.limits.minExchangeWeight && p.limits.isAtRest && len(p.events) == 0 {
+	if best.reason == "" && source.weight > p.limits.minExchangeWeight && p.limits.isAtRest && !p.limits.isBusy && len(p.events) == 0 {
 		best = p.findBestExchange(source, groups, dataCriterion)
 	}
 	if best.reason == "" || best.moves[0].target.incomingCount >= p.movesPerNode {
@@ -122,6 +136,7 @@ func (p *planner) startBestMove(source *plannedNode) bool {
 		}
 	}
 	p.startQueuedMoves(group)
+	p.limits.moveBudget--
 	return true
 }
 
@@ -208,5 +223,5 @@ func (p *planner) isUneven(source, target *plannedNode) bool {
 	l, meanWeight := p.limits, p.getMeanWeight(source)
 	isSourceHeavy := float64(source.weight) > meanWeight || float64(source.weight) == meanWeight && source.weight > l.maxWeight
 	return isSourceHeavy && float64(target.weight+target.leavingWeight*convertToRank(l.isGrowing)) < meanWeight &&
-		(source.weight > l.maxWeight || target.weight < l.minWeight) && 2*(source.weight-target.weight) > l.maxWeight-l.minWeight
+		(source.weight > l.maxWeight+l.weightMargin || target.weight < l.minWeight-l.weightMargin) && 2*(source.weight-target.weight) > l.maxWeight-l.minWeight
 }

@@ -8,6 +8,8 @@ const (
 	// A partition gets a copyset of readers ahead of the load if it alone would give each voter maxExpectedLoadRatio times the searches of the
 	// mean node. That is under maxLoadRatio, since a copy costs more in a surge. It keeps them down to readerKeepingFactor of that.
 	maxExpectedLoadRatio, readerKeepingFactor = 1.4, 0.8
+	// A reader's node then has at most maxReaderNodePercent of the searches of that partition's replica.
+	maxReaderNodePercent = 140
 	// Those readers add at most 1/readerDataDivisor to the data of the cluster.
 	readerDataDivisor = 6
 	// A partition is expected to have at most maxLoadShareFactor times its measured share of the cluster's reads.
@@ -74,17 +76,30 @@ func (p *planner) assignExpectedReaders() {
 	}
 }
 
+func (o *observation) sumReadLoads() (load float64) {
+	for _, group := range o.groups {
+		load += max(group.readLoad, 0)
+	}
+	return load
+}
+
+// isAboveShare reports whether reads take over share of the cluster's cores.
+func (o *observation) isAboveShare(share float64) bool {
+	coreCount := 0.0
+	for _, node := range o.nodes {
+		coreCount += float64(max(node.coreCount, 1))
+	}
+	return o.sumReadLoads() > share*coreCount
+}
+
 // measureLoadShares leaves the earlier shares while the cluster is idle, so that a night does not bring readers for an organization that nobody searches.
 func (o *observation) measureLoadShares() {
-	var totalLoad, coreCount float64
-	for _, node := range o.nodes {
-		coreCount += float64(node.coreCount)
+	if !o.isAboveShare(minTrafficShare) {
+		return
 	}
-	for _, group := range o.groups {
-		totalLoad += max(group.readLoad, 0)
-	}
+	totalLoad := o.sumReadLoads()
 	for id, group := range o.groups {
-		if totalLoad > minTrafficShare*coreCount && group.readLoad >= 0 {
+		if group.readLoad >= 0 {
 			group.loadShare, group.hasLoadShare = group.peakReadLoad/totalLoad, true
 			o.groups[id] = group
 		}

@@ -27,7 +27,8 @@ const (
 	// maxObservationGap covers one downDurationStep and a few elections.
 	maxObservationGap = 15 * time.Second
 	// diskBytesPerTextByte estimates the disk space of a replica: its snapshot, store and two generations.
-	diskBytesPerTextByte = 2
+	// A large replica needs only moveSlackBytes beyond the measured size of two generations.
+	diskBytesPerTextByte, moveSlackBytes = 2, 1 << 30
 	// maxGroupMoveCount lets all voters of a partition move together. More copies would only share the same sources.
 	maxGroupMoveCount = 5
 	// maxCandidateCount bounds the nodes of one zone that are compared as the target of one move.
@@ -272,7 +273,7 @@ func (p *planner) measureLoads() {
 // accountForMove adds a move of group to the loads of its nodes.
 func (p *planner) accountForMove(group *plannedGroup, move *pb.ReplicaMove, isCopying bool) {
 	source, target := p.nodesByID[move.SourceNodeId], p.nodesByID[move.TargetNodeId]
-	target.freeBytes -= min(target.freeBytes, diskBytesPerTextByte*group.textBytes)
+	target.freeBytes -= min(target.freeBytes, group.getRequiredBytes())
 	target.spareBytes -= int64(group.readerBytes)
 	if isCopying {
 		target.incomingCount++

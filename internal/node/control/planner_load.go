@@ -56,12 +56,7 @@ func (n *plannedNode) canJoin(group *plannedGroup) bool {
 }
 
 func (n *plannedNode) canReceive(group *plannedGroup) bool {
-	return n.canJoin(group) && n.freeBytes > diskBytesPerTextByte*group.textBytes
-}
-
-// canHoldReader requires that the node keeps the disk space for its next build.
-func (n *plannedNode) canHoldReader(group *plannedGroup) bool {
-	return n.isAvailable() && n.canJoin(group) && n.spareBytes > int64(group.readerBytes)
+	return n.canJoin(group) && n.freeBytes > group.getRequiredBytes()
 }
 
 // listClosestPeers returns at most count peers, those with the most shared partitions.
@@ -126,6 +121,11 @@ type plannedGroup struct {
 }
 
 func (g *plannedGroup) isControl() bool { return g.id == uint32(clustermap.ControlGroupID) }
+
+// getRequiredBytes returns the free disk space that the target of a move needs.
+func (g *plannedGroup) getRequiredBytes() uint64 {
+	return min(diskBytesPerTextByte*g.textBytes, g.readerBytes+moveSlackBytes)
+}
 
 func (g *plannedGroup) isCostlyToSearch() bool { return g.largestOrgBytes >= minCostlyOrgBytes }
 

@@ -18,7 +18,8 @@ const (
 	// more in copies and builds than it saves. During a build, which it would lengthen, that is buildLoadFactor times as much.
 	hotReadsPerCoreSecond, buildLoadFactor = 1200, 2.5
 	// Hot nodes that are maxLoadRatio times as busy as the others get a reader for a partition that causes minLoadShare of that.
-	maxLoadRatio, minLoadShare = 1.6, 0.2
+	// The time in searches includes waits for a core, so that is about 1.25 times the CPU use.
+	maxLoadRatio, minLoadShare = 1.8, 0.2
 	// A reader goes to a node with up to readerLoadRatio times the load of another if that fills a copyset, and as much again for another zone.
 	readerLoadRatio = 1.2
 	// maxReaderMoveCount new readers at once use what the voters can send. With more, each would only arrive later.
@@ -142,9 +143,9 @@ func (p *planner) adjustReaders() {
 			load, coreCount := sumReadLoads(nodes)
 			otherCoreLoad := (clusterLoad - load) / max(clusterCoreCount-coreCount, 1)
 			needsReader := load > max(float64(len(nodes))*p.getHotLoad(nodes)*hotLoadFactor, maxLoadRatio*coreCount*otherCoreLoad) && group.readLoad > minLoadShare*load
-			// A reader that would be busier than the present nodes would only add a copy and its indexing.
+			// Its node must keep the disk space for its next build. One that would be busier than the present nodes would only add a copy.
 			return !needsReader || !p.tryAddReader(group, func(node *plannedNode) float64 {
-				if node.incomingCount >= p.movesPerNode {
+				if node.incomingCount >= p.movesPerNode || node.spareBytes <= int64(group.readerBytes) {
 					return math.Inf(1)
 				}
 				return (node.getCoreLoad() + group.readLoad/(coreCount+node.getCoreCount())) / (load / coreCount)
@@ -183,25 +184,34 @@ func (p *planner) sumLoadsWithoutLastReader(group *plannedGroup, nodes []*planne
 
 // addExpectedReaders waits for the end of a load, which readers would slow, and for a new controller's first measurement.
 func (p *planner) addExpectedReaders(group *plannedGroup) {
-	if !group.needsReaders || p.limits.isGrowing || p.limits.isBuilding || group.readLoad < 0 || p.needsRepair(group) {
+	if !group.needsReaders || p.limits.isGrowing || p.limits.isBuilding || group.readLoad < 0 || p.needsRepair(group) ||
+		len(group.listReaderIDs()) >= len(group.NodeIds) {
 		return
 	}
-	getLoadRatio := func(node *plannedNode) float64 {
-		return float64(node.searchLoad+group.replicaSearchWeight) / float64(group.searchWeight)
+	// Other partitions will leave a reader's node, so only the cluster as a whole needs the space for its next build.
+	var spareBytes int64
+	for _, node := range slices.Concat(p.zones...) {
+		spareBytes += node.spareBytes
 	}
-	for len(group.listReaderIDs()) < len(group.NodeIds) {
+	for _, other := range p.groups {
+		spareBytes -= int64(convertToRank(other.needsReaders)*max(0, len(other.NodeIds)-len(other.ReaderNodeIds)-len(other.Moves))) * int64(other.readerBytes)
+	}
+	getLoadRatio := func(node *plannedNode) float64 {
+		return float64(node.searchLoad+group.replicaSearchWeight) / float64(group.replicaSearchWeight*maxReaderNodePercent/100)
+	}
+	for spareBytes > 0 && len(group.listReaderIDs()) < len(group.NodeIds) {
 		if !p.tryAddReader(group, getLoadRatio) {
 			return
 		}
 	}
 }
 
-// tryAddReader chooses among the nodes that keep the disk space for their next build, and whose getLoadRatio, their load with
-// the reader over that of the present replicas, is under 1. It fills one copyset, so that whole partitions can leave that in turn.
+// tryAddReader chooses among the nodes whose getLoadRatio, their load with the reader over what is acceptable, is under 1.
+// It fills one copyset, so that whole partitions can leave that in turn.
 func (p *planner) tryAddReader(group *plannedGroup, getLoadRatio func(*plannedNode) float64) bool {
 	readerIDs := group.listReaderIDs()
 	candidates := slices.DeleteFunc(slices.Concat(p.zones...), func(node *plannedNode) bool {
-		return node.isLate || !node.canHoldReader(group) || slices.Contains(readerIDs, node.Id) || getLoadRatio(node) >= 1
+		return node.isLate || !node.canJoin(group) || node.freeBytes <= group.readerBytes || slices.Contains(readerIDs, node.Id) || getLoadRatio(node) >= 1
 	})
 	if len(candidates) == 0 {
 		return false

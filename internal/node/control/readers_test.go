@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -106,7 +107,7 @@ func TestExpectedReadersNeedSpareDiskAndFewBytes(t *testing.T) {
 		name                  string
 		otherBytes, freeBytes uint64
 		expectedCount         int
-	}{{"a large partition", 5e8, 1e12, 3}, {"little disk space", 5e8, 7e9, 0}, {"most of the data", 1e7, 1e12, 0}} {
+	}{{"a large partition", 5e8, 1e12, 3}, {"space once others have left", 5e8, 10e9, 3}, {"little disk space", 5e8, 7e9, 0}, {"most of the data", 1e7, 1e12, 0}} {
 		model := newPlannerModel(t, 48, 3, Layout{SplitOrgs: map[string]int{"large": 2}})
 		for _, partition := range model.m.Partitions {
 			model.textBytes[partition.Id] = test.otherBytes
@@ -206,4 +207,43 @@ func TestReaderLeavesTheSpaceForItsNodesNextBuild(t *testing.T) {
 			require.NotContains(t, getPlacement(model.m, 1).ReaderNodeIds, id)
 		}
 	}
+}
+
+func TestBusyClusterMovesLittleAndNothingInABuild(t *testing.T) {
+	model := newGrowthModel(t, 100, 3, 2200, 338e9)
+	model.coreCount = 8
+	model.loadCorpus(5*time.Second, false)
+	model.growthBytes = nil
+	loads, random := model.computeSearchLoads(), rand.New(rand.NewPCG(1, 0))
+	for _, meanLoad := range []float64{0, 3} {
+		for id, byteCount := range model.textBytes {
+			model.textBytes[id] = byteCount + random.Uint64N(byteCount/200+1)
+		}
+		model.applySearchLoad(loads, meanLoad)
+		require.Zero(t, model.moveCount, "edits moved a replica at meanLoad=%g", meanLoad)
+	}
+
+	// A surge on a large partition brings readers, which put their nodes far above the mean.
+	loads[uint32(model.decodeMap().FindPartitions(keyspace.GetOrgRange("org-00003"))[0].ID)] *= 8
+	model.m.Configuration.Generations = append(model.m.Configuration.Generations, &pb.Generation{Id: 2, Name: "g2", Scheme: model.m.Configuration.Generations[0].Scheme})
+	model.m.Configuration.LastGenerationId = 2
+	model.applySearchLoad(loads, 3)
+	require.Greater(t, model.countReaders(), 24)
+	require.Equal(t, model.countReaders()-24, model.moveCount, "only readers are copied in a build")
+
+	model.m.Configuration.Generations[1].Ready, model.moveCount = true, 0
+	for model.runRound() {
+		movingCount := 0
+		for _, partition := range model.m.Partitions {
+			movingCount += convertToRank(slices.ContainsFunc(partition.Placement.Moves, func(move *pb.ReplicaMove) bool { return !move.IsReader }))
+		}
+		require.LessOrEqual(t, movingCount, 2)
+	}
+	require.Positive(t, model.moveCount)
+
+	// New nodes are filled even in a build.
+	model.addNodes(3)
+	model.m.Configuration.Generations[1].Ready, model.moveCount = false, 0
+	model.runRound()
+	require.Equal(t, 3*DefaultMovesPerNode, model.moveCount)
 }

@@ -107,7 +107,7 @@ func (g *plannedGroup) measureCopyset(voters []*plannedNode) (sharedCount int, c
 func (p *planner) evaluateMoves(moves []plannedMove) (result relocation) {
 	group, source, target := moves[0].group, moves[0].source, moves[0].target
 	searchGain, weightGain := searchCriterion.computeGain(moves, 0, p.limits.maxSearchLoad), dataCriterion.computeGain(moves, p.limits.minWeight, p.limits.maxWeight)
-	if searchGain < 0 || searchGain == 0 && weightGain < 0 {
+	if searchGain < 0 || searchGain == 0 && weightGain < 0 || p.limits.isBusy && p.limits.moveBudget <= 0 && target.weight >= p.limits.minUrgentWeight {
 		return result
 	}
 	voters := slices.Clone(group.plannedVoters)
@@ -118,13 +118,13 @@ func (p *planner) evaluateMoves(moves []plannedMove) (result relocation) {
 	}
 	sharedCount, cohesion := group.measureCopyset(voters)
 	previousSharedCount, previousCohesion := group.measureCopyset(group.plannedVoters)
-	searchMargin := source.searchLoad - searchCriterion.computeLoadAfter(moves, target)
+	isSourceBusy := source.searchLoad > p.limits.maxSearchLoad+p.limits.searchMargin
 	switch {
-	case searchGain > 0 && searchMargin >= group.replicaSearchWeight/searchMarginDivisor && !p.limits.isBuilding:
+	case searchGain > 0 && isSourceBusy && source.searchLoad-searchCriterion.computeLoadAfter(moves, target) >= group.replicaSearchWeight/searchMarginDivisor && !p.limits.isBuilding:
 		result.reason = searchReason
 	case weightGain > 0 && p.isUneven(source, target) && source.weight-dataCriterion.computeLoadAfter(moves, target) >= minPartitionWeight/2:
 		result.reason = dataReason
-	case p.limits.isBuilding || weightGain < 0 || float64(target.weight) >= p.getMeanWeight(source) && target.weight+group.weight > p.limits.maxWeight:
+	case p.limits.isBuilding || p.limits.isBusy || weightGain < 0 || float64(target.weight) >= p.getMeanWeight(source) && target.weight+group.weight > p.limits.maxWeight:
 	case sharedCount > previousSharedCount && len(source.sharedCounts) > p.limits.maxPeerCount:
 		result.reason = peerReason
 	}
