@@ -30,3 +30,15 @@ Columns are still derived by the first searches, for 0.3 CPU-seconds in that run
 | The p99 stayed high for 11 s after it. | It was 134 ms then, and 121 after the second cutover, against 86 with the old generation. |
 | A spike of 244 ms, when two readers arrived and the status was read | It was on the replicas of a third partition. One of its voters lost 3.3 cores to its host in those 2 s, and the others got up to 45% more calls. That this caused it is an inference. |
 | Several such spikes hit all replicas of one partition, about 20 s apart. | My guess was the rebuild of the grant lists, which all replicas start at the same record. It was wrong: with 750,000 documents and 420 writes a second, the searches' CPU time in each 250 ms showed neither those rebuilds nor the merges. Finishing a merge of 130 MB held the index's lock for under 10 ms. |
+
+## Texts that are not in the page cache
+
+In the next run at full size, the first 2 s were no slower than the next 20: a search took 3.3 ms, and then 3.7. The nodes were saturated, but they also read 15 MB/s from their disks, against 3 later, with 20 GB of free memory.
+Those machines' kernels run DAMON, which can evict idle pages, and the cluster had just idled for 95 s. That this evicted the texts is an inference.
+
+A search read its hits' texts one after another, in its slot, unless the *index* was paging. One node had all slots taken while 2.5 cores were idle for the disk.
+
+A search now asks the kernel, with `RWF_NOWAIT`, which of its texts are missing. It reads those at once, and gives up its slot meanwhile. It asks for one page in 16, and for 256 pages after a miss, so a warm node pays almost nothing.
+Ten uncached texts took 0.30 ms in place of 0.98 (`BenchmarkColdPage`, one run). The gain for a whole node was not measured.
+
+The text collector's scans took 0.15 cores during a wave of moves. They now sleep while requests wait, unless an erasure or a full disk waits for them. Pebble's compactions, at 0.14 cores, already pause after delayed searches, and are unchanged.

@@ -58,10 +58,10 @@ Before a second cutover, the store's summary was also 30 s old, since a generati
 | Catalog | A digester keeps the previous view, and compares the pages that the next one does not share. It counts the uses of each principal itself, so a name that changes under an unchanged ACL forces a full pass. | A digest in each page misses that name. One that apply updates would trust the code that it checks. |
 | Generations | A sum for each segment, less the documents deleted since. It must equal the catalog's, corrected by the changes after the record. | A comparison of the written documents alone would miss what a merge loses. |
 | Memberships | They have buckets like documents. | A snapshot in place of buckets delays erasures. |
-| Buckets | 32 rows each, in a copy-on-write B-tree, with sums for each organization | The slice was copied whole for each update. |
+| Buckets | They are in a copy-on-write B-tree, with sums for each organization | The slice was copied whole for each update. |
 
 All three follow the log every 0.5 s while a gate is likely, which now includes the time after a rollback. So a retained view is that old at most, which answers the objection to pinned views above.
-That costs 21 µs a write, or about 0.02 cores at the full load (an extrapolation). Any difference still leads to a full comparison, which alone can fail the gate.
+That cost 21 µs a write in `BenchmarkAudit`, with buckets of 32 rows. Any difference still leads to a full comparison, which alone can fail the gate.
 The gate no longer sees bytes of the catalog or of a segment's table that are damaged in place after the last full pass. The periodic audit does.
 
 | `generation verify` with 4 million short documents on one node of 4 shared cores, three alternating runs | Before | After |
@@ -71,6 +71,20 @@ The gate no longer sees bytes of the catalog or of a segment's table that are da
 
 The first gate after a restart reads the catalog and the tables, unless the background pass has ended. With 27 million documents on 8 cores that would be 2 to 4 s (an extrapolation).
 With 750,000 documents under 900 queries and 420 writes a second, the gate and the cutover took 22 ms, and the second cutover 18.
+
+### On a saturated node
+
+With that, the gate still took 7.2 s on 100 machines, and 2.9 the second time. Most replicas answered within 0.3 s, but one copyset was saturated, and so had no quorum.
+The updates slept while requests waited, like every long loop, and so fell behind; the gate's audit then slept too. The updates also cost more than I had extrapolated: 0.20 cores 5 s into the build, and 0.08 at 20 s, against 0.02.
+
+| Change | Reason |
+| --- | --- |
+| Updates get a quarter of a core, whatever the load. An audit yields only in a full scan. | The work is small and the whole cluster waits for it. |
+| They start when half of a replica's build is done. | Following the writes of half a minute costs as much as a full scan. |
+| Buckets have 16 rows again. | Rows, not seeks, were three quarters of that profile's scans. |
+| The index is asked for the documents that have changed since the record. | It was compared with the catalog view that it equals, and a busy index often equals none. A full comparison followed. That is inferred from audits of 0.3 s on large partitions. |
+
+One node with 700,000 documents was offered about 4,000 queries a second on 4 shared cores, and refused over a third. A second cutover then took **1.74 s before and 84 ms after,** in one run each. This has not run at full size.
 
 ## The restart
 
