@@ -85,7 +85,12 @@ func (a *audit) compareDigests(ctx context.Context) error {
 	}
 	// A whole cluster waits for a gate. Its few milliseconds would take seconds if they yielded on a saturated node.
 	if a.pause = skipPause; isFullScan {
-		a.pause = a.yielder.Yield
+		a.pause = func() {
+			// An organization's digests cannot end early, and an erasure may be waiting for the snapshot.
+			if ctx.Err() == nil {
+				a.yielder.Yield()
+			}
+		}
 	}
 	a.summary, a.permissionsDigest, a.documentCount = summary, summary.permissionsDigest, summary.liveCount
 	stored := maps.Clone(summary.orgs)

@@ -108,20 +108,31 @@ func BenchmarkAudit(b *testing.B) {
 	})
 }
 
-func TestCanceledAuditEndsWithinTheStoreAndWithinAGeneration(t *testing.T) {
+func TestCanceledAuditEndsWithinMembershipsAndWithinAGeneration(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
 	r := n.loadParent(10)
-	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{
-		storetest.NewMembership(splitOrg, "team", "user:ann", 1, true),
-	}})
+	record := &pb.Record{}
+	for i := range 5 {
+		record.Operations = append(record.Operations, storetest.NewMembership(splitOrg, "team", fmt.Sprint("user:", i), 1, true))
+	}
+	n.applyRecord(r, record)
 	current := r.state.Load()
 	captured := r.captureCheckpoint(1, current)
 	defer captured.closeSnapshot()
-	canceled := &audit{checkpoint: captured, registers: &registerDigest{}, pause: skipPause}
 	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
+	defer cancel()
+
+	// The scan is canceled at the second membership, which follows all documents.
+	rowCount := 0
+	_, _, err := summarizer{snapshot: captured.snapshot, state: current, pauseInFullScan: func() {
+		if rowCount++; rowCount == 12 {
+			cancel()
+		}
+	}}.summarizeStore(ctx, nil)
+	require.ErrorIs(t, err, context.Canceled)
+	require.Equal(t, 12, rowCount)
+	canceled := &audit{checkpoint: captured, pause: skipPause}
 	require.ErrorIs(t, canceled.compareAll(ctx), context.Canceled)
-	require.Nil(t, canceled.summary)
 
 	n.countIndexedDocuments(r)
 	org := current.catalog.GetOrg(splitOrg)
