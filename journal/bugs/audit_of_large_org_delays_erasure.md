@@ -10,4 +10,4 @@
 
 **Test** `TestCanceledAuditEndsWithinMembershipsAndWithinAGeneration`. The run with 7 million documents was not repeated.
 
-**Cost** None. The remaining membership rows are still read, at full speed.
+**Cost** None. The digests of the current organization's catalog and segments are still completed, at full speed.
