@@ -47,6 +47,8 @@ Putting a small split organization on one copyset saves calls, but it is what ma
 | The busiest nodes may exchange two partitions | Of 24 runs of `TestSearchesAndLeadersOfLargeOrganizationsSpreadOut`, 12 ended over 1.2 times the mean without exchanges, and one with them. That one had a partition of two split organizations, of which only the first was counted. |
 | A node with 9% too much data may exchange two as well, once nothing else moves | If a tenth of the nodes are too late to take a reader, the worst case fell from 1.18 times the mean data to 1.08. |
 
+[A run on 100 machines](#on-100-machines) then changed the limits, and gave the largest organization four partitions with six readers each. The next two sections describe the design before that.
+
 ## The model
 
 `BenchmarkGrowth` runs the real planner and split policy. **All figures below are modelled,** as the mean and the worst of eight sets of names, for 338 GB on 100 nodes.
@@ -100,11 +102,22 @@ These are extrapolations from that run.
 | --- | --- | --- | --- |
 | 8; 6, as it ran | 6.3 | 5.5 | 11.4 |
 | 8; 9 | 5.7 | 5.7 | 12.6 |
-| 4; 9 | 6.5 | 5.1 | 12.6 |
-| 4; 12 | 5.9 | 5.2 | 13.8 |
+| **4; 9** | **5.8** | **5.1** | **12.6** |
+| 4; 12 | 5.4 | 5.2 | 13.8 |
 
-Larger partitions save CPU time in the mean, but a node's load is the queries times the cost of one search over the replicas. So four partitions relieve their nodes only with 12 replicas, for a fifth more bytes in each build.
-Their load would also end later: with eight, it already waited over a minute for that organization alone. Neither was built.
+I first dismissed four partitions, having compared their wall time with the CPU time of eight. At equal bytes they leave the mean node 0.6 cores more, and halve the calls for which a query waits.
+So an organization's partitions may be 2.1 times as large from the fourth on. The first two cuts stay early, since a load needs several copysets. A partition gets up to two copysets of readers.
+
+| Modelled, as above | 8 partitions, even load | Skewed | 4 partitions, even load | Skewed |
+| --- | --- | --- | --- | --- |
+| Cores of the mean node | 4.60 | 4.60 | **4.28** | **4.29** |
+| Cores of the busiest, which now holds the second largest organization | 5.2 | 5.2 | 5.2 | 5.2 |
+| Partitions a query | 2.27 | 2.27 | 1.79 | 1.80 |
+| Readers' share of the voters' data | 0.12 | 0.12 | 0.24 | 0.23 |
+| Load; then until settled, s | 182; 66 | 214; 99 | 182; **134** | 215; **145** |
+| Fullest node at its peak | 1.40 | 1.74 | 1.47 | 1.78 |
+
+**Four partitions have not run on real machines.** The cost of a search in 10 GB is extrapolated, and a paragraph, which sets the p99, takes longer there. `init --split-org` with 8 gives the earlier layout.
 For the other organizations, 80 and 100% of a node's mean in place of 60 saved 0.08 and 0.11 cores in the model. A skewed load then took 238 and 250 s in place of 214, and its peak was 2.1 and 2.4 in place of 1.7.
 
 ## What failed

@@ -5,13 +5,14 @@ package control
 const (
 	// A search costs as much by itself as searching fixedSearchWeight MiB adds to it.
 	fixedSearchWeight = 6 << 10
-	// A partition gets a copyset of readers ahead of the load if it alone would give each voter maxExpectedLoadRatio times the searches of the
-	// mean node. That is under maxLoadRatio, since a copy costs more in a surge. It keeps them down to readerKeepingFactor of that.
+	// A partition gets copysets of readers ahead of the load, at most maxReaderCopysetCount, until it gives each replica at most maxExpectedLoadRatio
+	// times the searches of the mean node. That is under maxLoadRatio, since a copy costs more in a surge. It keeps them down to readerKeepingFactor of that.
+	maxReaderCopysetCount                     = 2
 	maxExpectedLoadRatio, readerKeepingFactor = 1.4, 0.8
 	// A reader's node then has at most maxReaderNodePercent of the searches of that partition's replica.
 	maxReaderNodePercent = 140
-	// Those readers add at most 1/readerDataDivisor to the data of the cluster.
-	readerDataDivisor = 6
+	// Those readers add at most maxReaderDataPercent to the data of the cluster.
+	maxReaderDataPercent = 30
 	// A partition is expected to have at most maxLoadShareFactor times its measured share of the cluster's reads.
 	maxLoadShareFactor = 2
 	// Shares are measured while reads take minTrafficShare of the cores.
@@ -36,9 +37,8 @@ func (p *planner) assignSearchWeights() {
 	}
 	p.assignExpectedReaders()
 	for _, group := range p.groups {
-		if group.replicaSearchWeight = group.searchWeight; group.needsReaders || group.keepsReaders && len(group.listReaderIDs()) >= len(group.NodeIds) {
-			group.replicaSearchWeight /= 2
-		}
+		copysetCount := max(group.neededCopysetCount, min(group.keptCopysetCount, len(group.listReaderIDs())/len(group.NodeIds)))
+		group.replicaSearchWeight = group.searchWeight / (1 + copysetCount)
 		maxSearchWeight = max(maxSearchWeight, group.replicaSearchWeight)
 	}
 	// A negligible estimate must not keep data away from the nodes of the busiest partitions.
@@ -67,10 +67,11 @@ func (p *planner) assignExpectedReaders() {
 				loadShare = min(loadShare, maxLoadShareFactor*group.loadShare)
 			}
 			ratio := loadShare * float64(nodeCount) / float64(p.next.ReplicaCount)
-			group.needsReaders, group.keepsReaders = ratio > maxRatio, ratio > maxRatio*readerKeepingFactor
-			readerWeight += convertToRank(group.needsReaders) * group.weight
+			group.neededCopysetCount = min(int(ratio/maxRatio), maxReaderCopysetCount)
+			group.keptCopysetCount = min(int(ratio/(maxRatio*readerKeepingFactor)), maxReaderCopysetCount)
+			readerWeight += group.neededCopysetCount * group.weight
 		}
-		if readerWeight*readerDataDivisor <= totalWeight {
+		if 100*readerWeight <= maxReaderDataPercent*totalWeight {
 			return
 		}
 	}

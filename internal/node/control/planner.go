@@ -29,8 +29,8 @@ const (
 	// diskBytesPerTextByte estimates the disk space of a replica: its snapshot, store and two generations.
 	// A large replica needs only moveSlackBytes beyond the measured size of two generations.
 	diskBytesPerTextByte, moveSlackBytes = 2, 1 << 30
-	// maxGroupMoveCount lets all voters of a partition move together. More copies would only share the same sources.
-	maxGroupMoveCount = 5
+	// maxGroupMoveCount lets all voters of a partition move together, or two copysets of readers arrive. More copies would only share the same sources.
+	maxGroupMoveCount = 6
 	// maxCandidateCount bounds the nodes of one zone that are compared as the target of one move.
 	maxCandidateCount = 16
 )

@@ -114,8 +114,8 @@ type plannedGroup struct {
 	// searchWeight is by how much its expected searches exceed those of small organizations with the same weight, in MiB of such organizations.
 	// replicaSearchWeight is what its expected readers leave of that to each replica.
 	searchWeight, replicaSearchWeight int
-	// needsReaders and keepsReaders mean that its expected load justifies adding, or keeping, a reader for each voter.
-	needsReaders, keepsReaders bool
+	// Its expected load justifies adding neededCopysetCount copysets of readers, and keeping keptCopysetCount.
+	neededCopysetCount, keptCopysetCount int
 	// plannedVoters are the voters after Moves and QueuedMoves.
 	plannedVoters []*plannedNode
 }
@@ -144,6 +144,8 @@ func (g *plannedGroup) listReaderIDs() []uint64 {
 	}
 	return ids
 }
+
+func (g *plannedGroup) getExpectedReaderCount() int { return g.neededCopysetCount * len(g.NodeIds) }
 
 func (g *plannedGroup) hasMoves() bool { return len(g.Moves)+len(g.QueuedMoves) > 0 }
 

@@ -100,7 +100,7 @@ func (model *plannerModel) buildObservation() *observation {
 			placementVersion: placement.Version, hasLeader: hasLeader, isSettled: hasLeader && (model.hasExchange == nil || !model.hasExchange(id)),
 			groupLoad: groupLoad{readLoad: model.readRates[id] * readCostSeconds}, partitionSize: partitionSize{
 				textBytes: model.textBytes[id], dataBytes: model.textBytes[id], largestOrgBytes: model.largestOrgBytes[id],
-				readerBytes: model.textBytes[id] * 3 / 2, indexBytes: model.textBytes[id] / 2,
+				diskBytes: model.textBytes[id], readerBytes: model.textBytes[id] * 3 / 2, indexBytes: model.textBytes[id] / 2,
 			},
 			growthBytes: model.growthBytes[id], formerVoters: model.formerVoters[id],
 		}

@@ -28,7 +28,7 @@ func (p *planner) accountForQueuedMoves(group *plannedGroup) {
 		source, target := p.nodesByID[move.SourceNodeId], p.nodesByID[move.TargetNodeId]
 		switch {
 		case p.needsRepair(group) || target == nil:
-		case move.IsReader && target.isAvailable() && target.canJoin(group) && target.freeBytes > group.readerBytes:
+		case move.IsReader && target.isAvailable() && target.canJoin(group) && target.freeBytes > group.diskBytes:
 			continue
 		case slices.Contains(group.plannedVoters, source) && group.canReplaceVoter(source, target):
 			group.replacePlannedVoter(source, target)

@@ -117,7 +117,7 @@ func (p *planner) getHotLoad(nodes []*plannedNode) float64 {
 func (p *planner) adjustReaders() {
 	groups := slices.DeleteFunc(slices.Clone(p.groups[1:]), func(group *plannedGroup) bool {
 		p.addReadLoad(group, 1)
-		return len(group.ReaderNodeIds) == 0 && !group.needsReaders && group.readLoad <= 0
+		return len(group.ReaderNodeIds)+group.neededCopysetCount == 0 && group.readLoad <= 0
 	})
 	groups = slices.DeleteFunc(groups, func(group *plannedGroup) bool {
 		return p.tryRemoveReader(group) || !group.isSettled ||
@@ -163,7 +163,7 @@ func (p *planner) tryRemoveReader(group *plannedGroup) bool {
 		observed := p.observed.nodes[id]
 		return p.isLearnerLost(id) || observed.isSlow || observed.remainingBuildBytes > observed.freeBytes || slices.Contains(group.stalledReaders, id)
 	})
-	if index < 0 && len(readers) > convertToRank(group.keepsReaders)*len(group.NodeIds) && group.readLoad >= 0 && group.peakReadLoad < otherCount*hotLoad &&
+	if index < 0 && len(readers) > group.keptCopysetCount*len(group.NodeIds) && group.readLoad >= 0 && group.peakReadLoad < otherCount*hotLoad &&
 		min(p.sumLoadsWithoutLastReader(group, nodes), group.readLoad/minLoadShare) < otherCount*hotLoad/2 {
 		index = len(readers) - 1
 	}
@@ -184,8 +184,8 @@ func (p *planner) sumLoadsWithoutLastReader(group *plannedGroup, nodes []*planne
 
 // addExpectedReaders waits for the end of a load, which readers would slow, and for a new controller's first measurement.
 func (p *planner) addExpectedReaders(group *plannedGroup) {
-	if !group.needsReaders || p.limits.isGrowing || p.limits.isBuilding || group.readLoad < 0 || p.needsRepair(group) ||
-		len(group.listReaderIDs()) >= len(group.NodeIds) {
+	if p.limits.isGrowing || p.limits.isBuilding || group.readLoad < 0 || p.needsRepair(group) ||
+		len(group.listReaderIDs()) >= group.getExpectedReaderCount() {
 		return
 	}
 	// Other partitions will leave a reader's node, so only the cluster as a whole needs the space for its next build.
@@ -194,12 +194,12 @@ func (p *planner) addExpectedReaders(group *plannedGroup) {
 		spareBytes += node.spareBytes
 	}
 	for _, other := range p.groups {
-		spareBytes -= int64(convertToRank(other.needsReaders)*max(0, len(other.NodeIds)-len(other.ReaderNodeIds)-len(other.Moves))) * int64(other.readerBytes)
+		spareBytes -= int64(max(0, other.getExpectedReaderCount()-len(other.ReaderNodeIds)-len(other.Moves))) * int64(other.readerBytes)
 	}
 	getLoadRatio := func(node *plannedNode) float64 {
 		return float64(node.searchLoad+group.replicaSearchWeight) / float64(group.replicaSearchWeight*maxReaderNodePercent/100)
 	}
-	for spareBytes > 0 && len(group.listReaderIDs()) < len(group.NodeIds) {
+	for spareBytes > 0 && len(group.listReaderIDs()) < group.getExpectedReaderCount() {
 		if !p.tryAddReader(group, getLoadRatio) {
 			return
 		}
@@ -211,7 +211,7 @@ func (p *planner) addExpectedReaders(group *plannedGroup) {
 func (p *planner) tryAddReader(group *plannedGroup, getLoadRatio func(*plannedNode) float64) bool {
 	readerIDs := group.listReaderIDs()
 	candidates := slices.DeleteFunc(slices.Concat(p.zones...), func(node *plannedNode) bool {
-		return node.isLate || !node.canJoin(group) || node.freeBytes <= group.readerBytes || slices.Contains(readerIDs, node.Id) || getLoadRatio(node) >= 1
+		return node.isLate || !node.canJoin(group) || node.freeBytes <= group.diskBytes || slices.Contains(readerIDs, node.Id) || getLoadRatio(node) >= 1
 	})
 	if len(candidates) == 0 {
 		return false

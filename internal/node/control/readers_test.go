@@ -85,7 +85,7 @@ func TestReadersFollowTheExpectedAndThenTheMeasuredLoad(t *testing.T) {
 	model.loadCorpus(5*time.Second, false)
 	loads := model.computeSearchLoads()
 	for _, meanLoad := range []float64{0.1, 1, 2, 4, 0.1} {
-		require.Less(t, model.applySearchLoad(loads, meanLoad), 1.4, "meanLoad=%g", meanLoad)
+		require.Less(t, model.applySearchLoad(loads, meanLoad), 1.55, "meanLoad=%g", meanLoad)
 		require.Zero(t, model.moveCount, "the expected load moves nothing: meanLoad=%g", meanLoad)
 		require.Equal(t, 24, model.countReaders())
 	}
@@ -94,7 +94,7 @@ func TestReadersFollowTheExpectedAndThenTheMeasuredLoad(t *testing.T) {
 	current := model.decodeMap()
 	small := uint32(current.FindPartitions(keyspace.GetOrgRange("org-00500"))[0].ID)
 	for _, partition := range current.FindPartitions(keyspace.GetOrgRange("org-00000")) {
-		loads[small], loads[uint32(partition.ID)] = loads[small]+loads[uint32(partition.ID)]/8, 0
+		loads[small], loads[uint32(partition.ID)] = loads[small]+loads[uint32(partition.ID)]/4, 0
 	}
 	model.applySearchLoad(loads, 0.1)
 	require.Zero(t, model.countReaders())
@@ -107,7 +107,10 @@ func TestExpectedReadersNeedSpareDiskAndFewBytes(t *testing.T) {
 		name                  string
 		otherBytes, freeBytes uint64
 		expectedCount         int
-	}{{"a large partition", 5e8, 1e12, 3}, {"space once others have left", 5e8, 10e9, 3}, {"little disk space", 5e8, 7e9, 0}, {"most of the data", 1e7, 1e12, 0}} {
+	}{
+		{"a large partition", 1e9, 1e12, 3}, {"space once others have left", 1e9, 10e9, 3}, {"no space for the next build", 1e9, 6.2e9, 0},
+		{"no space for the copy", 5e8, 5.9e9, 0}, {"most of the data", 1e7, 1e12, 0},
+	} {
 		model := newPlannerModel(t, 48, 3, Layout{SplitOrgs: map[string]int{"large": 2}})
 		for _, partition := range model.m.Partitions {
 			model.textBytes[partition.Id] = test.otherBytes

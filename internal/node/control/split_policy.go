@@ -25,7 +25,8 @@ const (
 	// root of its size, in whatever order organizations are loaded. journal/partition-sizes.md has the measurements.
 	minOrgSplitBytes = 2 << 30
 	// It may also have orgSharePercent of a node's mean, up to fixedSearchWeight: below that size, a cut adds over half to the cost of its searches.
-	orgSharePercent = 60
+	// The first cuts come early so that a load can use several copysets. After them, it may have largeOrgPercent of that.
+	orgSharePercent, largeOrgPercent = 60, 210
 	// Toward the default limits, documents count as minDocumentBytes on average, since a search and a split cost time for each.
 	minDocumentBytes = 4 << 10
 
@@ -97,9 +98,13 @@ func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitP
 		if maxBytes == 0 {
 			dataBytes, maxBytes = getSplitBytes(largest), min(max(meanBytes/minPartitionsPerNode, minSplitBytes), maxSplitBytes)
 			if orgBytes := computeOrgSplitBytes(s.clusterMap, partition, largest); orgBytes > 0 {
+				shareBytes := min(meanBytes*orgSharePercent/100, fixedSearchWeight<<20)
+				if orgBytes > minOrgSplitBytes {
+					shareBytes = shareBytes * largeOrgPercent / 100
+				}
 				// meanBytes grows with the partition, so the expected growth counts only toward orgBytes.
 				orgBytes = uint64(float64(orgBytes) / cmp.Or(growthFactors[partition.ID], 1))
-				maxBytes = max(meanBytes/minPartitionsPerNode, min(meanBytes*orgSharePercent/100, fixedSearchWeight<<20), orgBytes)
+				maxBytes = max(meanBytes/minPartitionsPerNode, shareBytes, orgBytes)
 				maxBytes = min(maxBytes, maxSplitBytes)
 			}
 		}
