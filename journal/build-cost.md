@@ -41,6 +41,7 @@ Resident memory grows by as much, though the kernel counts it as available. On a
 | Load only what the replica is asked for | A switch would start cold. |
 
 The first version also prepared small indexes, and counted each hard link after a split. Two checks of resident memory failed, so it now starts at 256 MiB and is bounded by the cached bytes.
+On 100 machines it took up to 0.06 cores of nodes that requests had saturated, so it now waits for a fifth of the cores to be free.
 
 ## The tail
 

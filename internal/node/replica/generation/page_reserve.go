@@ -13,6 +13,7 @@ const (
 	workerReserveDivisor = 2
 	// The first touches of a smaller index take under half a second.
 	minPreparedIndexBytes = 256 << 20
+	minFreeCoreShare      = 0.2
 )
 
 // maintainPageReserve prepares the memory of the next build, whose first touches would take a third of this process's CPU time
@@ -21,7 +22,7 @@ func (x *Indexer) maintainPageReserve() {
 	reserve := &x.cache.Reserve
 	defer reserve.Release(math.MaxInt64)
 	for ctxtime.TrySleep(x.context, maintenanceInterval) {
-		if x.isScanning() {
+		if x.isBusy() {
 			continue
 		}
 		targetBytes := computeReserveTarget(x.countActiveBytes(), x.cache.GetResidentBytes(), pressure.GetWorkerShare())
@@ -29,13 +30,18 @@ func (x *Indexer) maintainPageReserve() {
 			// The reserve must evict no stored text from the page cache.
 			targetBytes = min(targetBytes, reservedBytes+max(pressure.ReadUnusedBytes(), 0))
 		}
-		for start := time.Now(); time.Since(start) < preloadInterval && !x.isScanning(); {
+		for start := time.Now(); time.Since(start) < preloadInterval && !x.isBusy(); {
 			changeBytes := reserve.ResizeByOnePage(targetBytes)
 			if changeBytes == 0 || !ctxtime.TrySleep(x.context, time.Duration(max(changeBytes, -changeBytes))*time.Second/memoryBytesPerSecond) {
 				break
 			}
 		}
 	}
+}
+
+// isBusy keeps the page reserve from taking the last idle cores of requests, and from competing with the build that it serves.
+func (x *Indexer) isBusy() bool {
+	return x.isScanning() || x.Pressure.GetState().FreeCoreCount < minFreeCoreShare*float64(pressure.GetCoreCount())
 }
 
 // GetPageReserveBytes returns the memory that is prepared for the next build.
