@@ -109,7 +109,11 @@ func buildCompletePlan(q *queryplan.Plan, mayBePartial bool) *queryplan.Plan {
 		complete.Boosts.Pairs[i].MaxDistance = min(pair.MaxDistance, segment.MinSectionGap)
 	}
 	if mayBePartial {
-		complete.ExcludedTerms = nil // Postings alone would decide on these. The clauses have them too.
+		// Postings alone would decide on the excluded terms, which the clauses have too, and on the implied clauses.
+		complete.ExcludedTerms, complete.Clauses = nil, slices.Clone(q.Clauses)
+		for i := range complete.Clauses {
+			complete.Clauses[i].IsImplied = false
+		}
 	}
 	return &complete
 }

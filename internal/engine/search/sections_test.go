@@ -2,6 +2,7 @@ package search
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
@@ -19,6 +20,8 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
+
+var sectionSeedCount = flag.Uint64("section-seeds", 40, "corpora of TestUnreadableSectionsChangeNoAnswer")
 
 // sectionedIndex has documents by ordinal, and the sections that a user may read in each.
 type sectionedIndex struct {
@@ -90,6 +93,9 @@ func generateSectionCorpus(t *testing.T, random *rand.Rand, documentCount int) *
 	} else {
 		c.scheme.Scorer.Boosts = analysis.Boosts{ExactWordBoost: selectOne(random, 0, 0.2), AdjacencyBoost: selectOne(random, 0, 5.0)}
 	}
+	if random.IntN(4) == 0 {
+		c.scheme.Fields = []analysis.AttributeField{{Name: "tags", Boost: 0.5}}
+	}
 	t.Logf("scheme=%s", c.scheme.EncodeJSON())
 	var expected []reference.Document
 	for i := range documentCount {
@@ -129,6 +135,11 @@ func (c *sectionCorpus) checkQuery(t *testing.T, text string, matchAny bool, min
 	counted, err := full.CollectStatistics()
 	require.NoError(t, err)
 	require.Equal(t, statistics, counted, text)
+	var overlay []OverlayMatch
+	for i := range query.OverlaySequences {
+		overlay = append(overlay, OverlayMatch{SequenceIndex: i, Ordinals: []Ordinal{Ordinal(i), Ordinal(len(text) % 30), Ordinal(3 * i)}})
+	}
+	require.NoError(t, cmp.Or(full.SetOverlay(overlay, &statistics), reduced.SetOverlay(overlay, &statistics)))
 	compareHits := func(options Options) []Hit {
 		options.Statistics = statistics
 		expected := c.reduced.findHits(t, reduced, options)
@@ -136,8 +147,8 @@ func (c *sectionCorpus) checkQuery(t *testing.T, text string, matchAny bool, min
 		return expected
 	}
 	all := compareHits(Options{Limit: len(c.full.documents)})
-	// The complete namespace cuts the longest terms by a byte more.
-	if !strings.Contains(text, "long") {
+	// The complete namespace cuts the longest terms by a byte more, and the overlay is from no attribute.
+	if !strings.Contains(text, "long") && overlay == nil {
 		require.NoError(t, reference.CompareHits(c.reference.SearchWithMinWords(text, matchAny, minWordCount), convertHits(all), len(c.full.documents)), text)
 	}
 	require.Equal(t, all[:min(len(all), 3)], compareHits(Options{Limit: 3}), text)
@@ -177,7 +188,7 @@ func (c *sectionCorpus) checkCandidates(t *testing.T, word *pb.Correction, editC
 }
 
 func TestUnreadableSectionsChangeNoAnswer(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range *sectionSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 3))
@@ -187,6 +198,13 @@ func TestUnreadableSectionsChangeNoAnswer(t *testing.T) {
 				sectionHitCount += c.checkQuery(t, generateQuery(random), matchAny, selectOne(random, 0, 0, 0, 2))
 			}
 			sectionHitCount += c.checkQuery(t, generateLongQuery(random), true, 0)
+			for _, prefixCount := range []int{1, 2, 3, 8} {
+				text := selectOne(random, "", generateWord(random))
+				for range prefixCount {
+					text += fmt.Sprintf(" w%c*", 'a'+random.IntN(26))
+				}
+				c.checkQuery(t, text, true, 0)
+			}
 			require.Positive(t, sectionHitCount)
 			for _, word := range []string{"waab", "wzzb", "wbaq", "passwrd", "vpnreset"} {
 				c.checkCandidates(t, &pb.Correction{Word: word, IsPrefix: random.IntN(4) == 0}, 1)
