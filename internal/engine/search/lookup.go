@@ -24,7 +24,7 @@ type Lookup struct {
 	// postings has an element for each term in each of the segments that are being searched, which start at firstSource.
 	postings    []segment.Postings
 	firstSource int
-	// overlay is nil unless SetOverlay has had a match. appliedOverlay equals it during runRelaxed.
+	// overlay is nil unless SetOverlay has had a match. appliedOverlay equals it during runRelaxed and searchAcrossOverlay.
 	overlay, appliedOverlay *overlay
 	// sections is nil without SetSections. namespace is that of the terms of query, and hidesSections means that their postings may have unreadable positions.
 	sections      *sectionSearch

@@ -32,6 +32,8 @@ type overlay struct {
 	// ordinals has the documents of matches, and segments is parallel to those of the view.
 	ordinals documentSet
 	segments []segmentOverlay
+	// maxScore is the highest that it adds to a document.
+	maxScore float64
 }
 
 // segmentOverlay is the part of an overlay in one segment. It is the zero value if that has none of the documents.
@@ -43,6 +45,8 @@ type segmentOverlay struct {
 	ranks []uint32
 	// scores has an element for each of documents.
 	scores []float64
+	// wordMatches is set by overlay.findWordMatches.
+	wordMatches documentSet
 }
 
 type overlayEntry struct{ document, matchIndex uint32 }
@@ -132,6 +136,7 @@ func (l *Lookup) SetOverlay(matches []OverlayMatch, statistics *Statistics) erro
 	for i := range o.segments {
 		if len(o.segments[i].entries) > 0 {
 			o.segments[i].setScores(len(l.view.segments[i].ordinals), weights)
+			o.maxScore = max(o.maxScore, slices.Max(o.segments[i].scores))
 		}
 	}
 	l.overlay = o
@@ -160,6 +165,11 @@ func (l *Lookup) searchWithOverlay(ctx context.Context, options Options) (hits [
 			return err
 		})
 		return hits, err
+	}
+	if isLongDisjunction(l.query) {
+		if hits, isComplete, err := l.searchAcrossOverlay(ctx, options); isComplete || err != nil {
+			return hits, err
+		}
 	}
 	first, second := l.searchOutsideOverlay, l.searchInsideOverlay
 	if l.overlay.ordinals.CountBits() > int(l.view.counts.Documents)/documentsPerOverlaid {

@@ -30,7 +30,7 @@ func (p *segmentPlan) findPairLists(pair queryplan.WordPair) (rarer, other *term
 
 // searchPairs takes the pair steps that pay before the champions of next, or without it before the last step. It reports whether it has read any list.
 func (s *stepper) searchPairs(next *termList) (hasRead bool, _ error) {
-	if len(s.query.Boosts.Pairs) == 0 || s.usesMatchSet || s.collector.threshold == 0 || len(s.listed)+len(s.phrases) > 0 || s.hasManyTerms() {
+	if len(s.query.Boosts.Pairs) == 0 || s.usesMatchSet || s.prefixBound > 0 || s.collector.threshold == 0 || len(s.listed)+len(s.phrases) > 0 || s.hasManyTerms() {
 		return false, nil
 	}
 	maxCost := savedPerFinishCost * s.estimateFinishCost()

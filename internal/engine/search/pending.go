@@ -51,9 +51,9 @@ func (s *ranker) evaluatePending() error { return s.evaluateBands(false) }
 // bound, and each band in document order.
 func (s *ranker) evaluateBands(isPartial bool) error {
 	for bandSize := max(s.collector.limit, minBandSize); len(s.pending) > 0; bandSize *= bandGrowth {
-		if s.prefixBound > 0 && !s.boundsEachDocument {
+		if s.prefixBound > 0 && s.usesMatchSet && !s.boundsEachDocument {
 			bandSize = max(bandGrowth*bandSize, minPrefixBandSize)
-		} else if s.prefixBound > 0 {
+		} else if s.prefixBound > 0 && s.usesMatchSet {
 			// Each band reads all completions again.
 			bandSize = max(bandGrowth*bandGrowth*bandSize, 2*minPrefixBandSize)
 		}
@@ -241,6 +241,9 @@ func selectBound(documents []pendingDocument, count int) float64 {
 func (s *ranker) addPending(documents []pendingDocument, consideredCount int) error {
 	for i := 0; s.boostFactor < 1 && i < len(documents); i++ {
 		documents[i].bound *= s.boostFactor
+	}
+	if o := s.lookup.appliedOverlay; o != nil {
+		o.subtractSlack(documents)
 	}
 	s.pending = append(s.pending, documents...)
 	s.consideredCount += consideredCount

@@ -26,22 +26,28 @@ type phraseCursor struct {
 // selectByClauses leaves the documents that satisfy the clauses that need no matchSet. Required clauses with
 // several alternatives are checked if isScored, when their terms are loaded anyway, and the others if not.
 func (e *evaluator) selectByClauses(isScored bool) error {
+	if o := e.lookup.appliedOverlay; o != nil && isScored {
+		return e.selectByOverlaidClause(o)
+	}
 	for i := range e.lookup.query.Clauses {
 		c := &e.lookup.query.Clauses[i]
 		if c.IsImplied || isScored != (!c.IsExcluded && len(c.Alternatives) > 1) || c.NeedsMatchSet() {
 			continue
 		}
-		if err := e.selectByClause(c); err != nil {
+		if err := e.selectByClause(c, nil); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (e *evaluator) selectByClause(c *queryplan.Clause) error {
-	e.undecided = append(e.undecided[:0], e.remaining...)
+// selectByClause takes the documents for which isKnown is true to have an alternative of c. isKnown may be nil.
+func (e *evaluator) selectByClause(c *queryplan.Clause, isKnown func(*evaluation) bool) error {
+	e.undecided = e.undecided[:0]
 	for _, next := range e.remaining {
-		next.hasAlternative = false
+		if next.hasAlternative = isKnown != nil && isKnown(next); !next.hasAlternative {
+			e.undecided = append(e.undecided, next)
+		}
 	}
 	for i := 0; i < len(c.Alternatives) && len(e.undecided) > 0; i++ {
 		matched, err := e.findSequence(&c.Alternatives[i], e.undecided)

@@ -164,7 +164,7 @@ type planner struct {
 	// ranked holds the scored terms by descending chunk factor. Scores are summed in this order.
 	ranked      []*termScorer
 	saturations segment.FieldSaturations
-	// prefixBound bounds what prefixes add to the bound of a pending document.
+	// prefixBound bounds what prefixes, or else an applied overlay, add to the bound of a pending document.
 	prefixBound float64
 	// boundsEachDocument means that prefixScorer.bounds is valid for the pending documents.
 	boundsEachDocument bool
@@ -330,6 +330,8 @@ func (s *searcher) rankDocuments() error {
 	s.prefixBound, s.evaluator.expectsTerm = float64(s.query.ScoredPrefixCount)*s.prefixes.getMaxScore(), true
 	if s.boundsEachDocument = hasManyPrefixes(s.query); s.query.ScoredPrefixCount > 0 && !s.boundsEachDocument {
 		s.prefixBound = s.prefixes.boundFewPrefixes()
+	} else if o := s.lookup.appliedOverlay; o != nil {
+		s.prefixBound += o.maxScore
 	}
 	s.sortPlans()
 	if s.usesMatchSet {

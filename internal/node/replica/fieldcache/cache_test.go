@@ -183,6 +183,10 @@ func (s state) checkQueries(t *testing.T, cache *Cache, random *rand.Rand, scope
 	referenceIndex := reference.NewIndex(&visible, documents)
 	for range queryCount {
 		request := &pb.SearchRequest{Query: generateQuery(random, 2), MatchAny: random.IntN(3) == 0, MinMatchingWords: selectOne[uint32](random, 0, 0, 2), AttributeScope: scope}
+		if random.IntN(4) == 0 {
+			// A long disjunction takes one pass.
+			request.Query, request.MatchAny, request.MinMatchingWords = generateText(random, 6)+" a b c d e "+selectOne(random, vocabulary...), true, 0
+		}
 		query, modulus := parser.ParseRequest(s.scheme, request, parser.Environment{}), selectOne[uint64](random, 1, 1, 3)
 		expected := slices.DeleteFunc(referenceIndex.SearchWithMinWords(request.Query, request.MatchAny, int(request.MinMatchingWords)),
 			func(hit reference.Hit) bool { return s.documents[hit.ID].textTimestamp%modulus != 0 })

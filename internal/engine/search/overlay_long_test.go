@@ -1,0 +1,35 @@
+package search
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/parser"
+	"github.com/genswitch/genswitch/internal/engine/queryplan"
+	"github.com/genswitch/genswitch/internal/testing/reference"
+)
+
+// At some boosts, the overlay alone scores below the other document, and its sum with the stop word above.
+func TestLongQueryFindsADocumentWithOnlyAStopWordAndAField(t *testing.T) {
+	scheme, bestIDs := getPreset(t, "english"), map[string]bool{}
+	view := buildIndex(scheme, reference.Document{ID: "field", Body: "the"}, reference.Document{ID: "body", Body: "printer printer"}).GetView()
+	for boost := 0.01; boost < 2; boost += 0.01 {
+		scheme.Fields = []analysis.AttributeField{{Name: "tags", Boost: boost}}
+		query := parser.ParseQuery(scheme, "the printer refund one two three four", true)
+		lookup := view.NewLookup(query.Plan)
+		statistics, err := lookup.CollectStatistics()
+		require.NoError(t, err)
+		index := slices.IndexFunc(query.OverlaySequences, func(s queryplan.OverlaySequence) bool { return string(query.Terms[s.Tokens[0].Term].Text) == "refund" })
+		require.NoError(t, lookup.SetOverlay([]OverlayMatch{{SequenceIndex: index, Ordinals: []Ordinal{0}}}, &statistics))
+		all, err := lookup.Search(t.Context(), Options{Statistics: statistics, Limit: 3})
+		require.NoError(t, err)
+		first, err := lookup.Search(t.Context(), Options{Statistics: statistics, Limit: 1})
+		require.NoError(t, err)
+		require.Equal(t, all[:1], first, "boost=%g", boost)
+		bestIDs[first[0].ID] = true
+	}
+	require.Len(t, bestIDs, 2)
+}
