@@ -26,7 +26,7 @@ var chunkCache = otter.Must(&otter.Options[chunkKey, *segment.ChunkTable]{
 	Executor:      func(maintain func()) { maintain() },
 })
 
-// SetChunkCacheLimit bounds the memory of the process's chunk tables, and that of its impact maps.
+// SetChunkCacheLimit bounds the memory of the process's chunk tables. Its impact maps get a multiple of that.
 func SetChunkCacheLimit(byteCount uint64) { chunkCache.SetMaximum(byteCount) }
 
 // GetChunkCacheBytes returns the memory of the process's chunk tables and impact maps.

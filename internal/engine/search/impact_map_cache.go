@@ -15,6 +15,8 @@ const (
 	scansPerDerivation = 1024
 	// A segment with fewer positions is soon merged, or has short lists.
 	minMappedPositions = 1 << 18
+	// The limit of all maps leaves room for those of two generations.
+	mapBytesPerTableByte = 2
 )
 
 // mapState is the part of a membership that concerns its impact maps.
@@ -131,7 +133,7 @@ func (v *View) DeriveImpactMaps(checkpoint func() error) error {
 	for _, s := range due {
 		if s.isDetached.Load() {
 			continue
-		} else if limit := chunkCache.GetMaximum(); sumImpactMapBytes(0) >= limit && sumImpactMapBytes(s.lastRefusal.Load()) >= limit {
+		} else if limit := mapBytesPerTableByte * chunkCache.GetMaximum(); sumImpactMapBytes(0) >= limit && sumImpactMapBytes(s.lastRefusal.Load()) >= limit {
 			s.unmappedReadCount.Store(0)
 			s.lastRefusal.Store(impactMapCache.refusalCount.Add(1))
 		} else if err := s.deriveImpactMaps(checkpoint); err != nil {
