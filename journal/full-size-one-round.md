@@ -27,3 +27,7 @@ The first column's figures are those of its last 22 s. The load took 251 s, and 
 - Merge workers took 0.35 cores in every phase.
 
 I had expected the gains of these changes to add up. Each had been measured by itself, in models without saturation or on one machine.
+
+## A second question
+
+Since then, the largest organization has four partitions with six readers each, a busy node gets a threshold from the first answer, a settled layout stays still, and large merges run only on idle machines. Does that free enough CPU time?
