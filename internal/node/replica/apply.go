@@ -54,7 +54,21 @@ func (r *replica) Apply(entries []changelog.Entry) ([]any, error) {
 		}
 		results[i] = result
 	}
+	if len(results) > 1 {
+		indexAheadOfSearches(results)
+	}
 	return results, nil
+}
+
+// indexAheadOfSearches takes the results of one call of Apply.
+func indexAheadOfSearches(results []any) {
+	for _, result := range results {
+		if applied := result.(*applyResult); len(applied.changedTexts) == 1 {
+			for _, g := range applied.state.indexes {
+				g.IndexAheadOfSearches(applied.changedTexts[0])
+			}
+		}
+	}
 }
 
 func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err error) {

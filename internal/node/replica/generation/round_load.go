@@ -147,10 +147,13 @@ func (ix *Index) WaitForWrite(ctx context.Context, org *catalog.Org, timestamp k
 	}
 }
 
-// recordSearch does not write to the shared cache line unless a bulk record has come between two searches.
+// recordSearch does not write to the shared cache line unless a bulk record or a batch of edits has come between two searches.
 func (o *orgIndex) recordSearch() {
 	if !o.load.isSearched.Load() {
 		o.load.isSearched.Store(true)
+	}
+	if !o.edits.isSearched.Load() {
+		o.edits.isSearched.Store(true)
 	}
 }
 
