@@ -156,7 +156,7 @@ are those of the commit and machine that an entry describes.
 | Entry | Question |
 | --- | --- |
 | [Splits](splits.md) | How does a partition split while it serves? |
-| [Batches of edits](edit-batches.md) | When may an edit wait for others? |
+| [Batches of edits](edit-batches.md) | When may an edit wait for others, and what does a write still cost? |
 | [Huge code pages](huge-code-pages.md) | What do huge pages for the executable gain? |
 | [Partition sizes](partition-sizes.md) | How many partitions should an organization have, whatever the order of its load? |
 | [Copies](copies.md) | How does a new or returning replica get its data? |
