@@ -53,7 +53,7 @@ That is `bench script --profile uneven --no-stalls` with a longer round trip and
 | The node's cores, searches included | 1.09; 1.16; 1.11 | 1.11; 0.97; 1.02 | 1.06; 0.97; 1.02 |
 | p99 in ms: edits; revocations; the largest organization's queries | 48; 34–35; 31–34 | 80–82; 34–35; 27–28 | 231–232; 36–37; 27–29 |
 
-The simulated busy organization has two partitions with 9 readers, 930 writes a second and a build's delays. In two seeds, its log's messages fell from 26,000 and 26,700 a second to 7,000 and 8,900.
+The simulated busy organization has two partitions with 9 readers, 930 writes a second and a build's delays. In two seeds, its log's messages fell from 26,100 and 26,800 a second to 7,200 and 9,100.
 Their frames fell only from 6,400 and 6,800 to 5,200 and 6,600, since stalls had already joined many. Searches and revocations were no slower.
 
 These are thousandths of a core in the profiles of 100 machines, at c0455cef and 7f70dbab. The runs differ in their seeds and in other changes too.
@@ -68,9 +68,10 @@ These are thousandths of a core in the profiles of 100 machines, at c0455cef and
 | Change | Gain by itself | Cost |
 | --- | --- | --- |
 | A batch has one append for each group. The groups that one frame commits are applied on one goroutine, so their digests share a frame. | A third fewer appends, acknowledgements and requests, and 7% fewer syncs | A stalled group delays the others of its batch by 3 ms. |
-| **While the node serves searches, a batch waits for 16 edits,** up to four times as long as the last one took, and at most 50 ms. | A further 28% fewer appends, and 25% fewer syncs | The row of edits' p99. Two to fifteen writers that wait for their replies get half of their earlier rate; one alone never waits. |
+| **While the node serves searches, a batch waits for 16 edits,** up to four times as long as the last one took, and at most 50 ms. | A further 28% fewer appends, and 25% fewer syncs | The row of edits' p99. A lone writer never waits. |
+| After an interval whose second half has brought no edit, 16 batches do not wait. | With a simulated network, 4 or 8 writers that wait for their replies keep 88% of their rate, not 50%. | By arithmetic, 2% of the time without full batches at the full load, and a fifth at half of it. The tables above do not include this. |
 | The request for a digest replaces the empty append to an awaited member. | Its row | |
-| The leader announces each confirmation in its next frame to each awaited member. | Followers' requests fell from 82 to 50. | 270 messages, which need no frames of their own |
+| The leader announces each confirmation in its next frame to each awaited member. | With the batches, followers' requests fell from 82 to 50. | 270 messages, which need no frames of their own |
 | The commit file is written after each apply, without a timer of 5 ms. | Not measured | During a stalled apply, it is up to 0.8 s old. |
 | **Terms with one position** are written and merged without the kernels, and a merge finds its next term without branches. | `BenchmarkEditBatch` on a busy machine, thousand edits a CPU second: rounds of 1, 5.2–6.4 to 6.4–7.8; of 2, 5.5–7.0 to 7.1–9.1; of 16, 12.0–12.7 to 13.5–14.6 | A second encoder, which a test compares with the first. The tables above do not include this. |
 AHEAD

@@ -17,6 +17,10 @@ const fullBatchEditCount = 16
 // each reply lose only milliseconds on a fast network.
 const fillRatio = 4
 
+// After an interval in whose second half no edit has arrived, unfilledBatchCount batches do not wait. The writers are probably
+// waiting for their replies.
+const unfilledBatchCount = 16
+
 var errEditNotAppended = errors.New("the batch has not appended the edit")
 
 // editBatcher proposes the edits of all groups of a node together, so that they share frames, syncs and rounds of indexing. A batch
@@ -26,13 +30,15 @@ type editBatcher struct {
 	mutex sync.Mutex
 	// next takes edits until it starts, and then becomes last. Either may be nil.
 	next, last *editBatch
+	// unfilledCount is what remains of unfilledBatchCount. Only the first edit of next uses it.
+	unfilledCount int
 }
 
 type editBatch struct {
 	// editBatcher.mutex guards these.
-	edits              []*batchedEdit
-	editCount          int
-	startTime, endTime time.Time
+	edits                            []*batchedEdit
+	editCount                        int
+	lastEditTime, startTime, endTime time.Time
 	// filled is closed by edit number fullBatchEditCount, and ended by the first edit that ends, at endTime.
 	filled, ended chan struct{}
 }
@@ -84,7 +90,7 @@ func (b *editBatcher) addEdit(edit *batchedEdit) (_ *editBatch, isFirst bool) {
 	if b.next == nil {
 		b.next = &editBatch{filled: make(chan struct{}), ended: make(chan struct{})}
 	}
-	b.next.edits = append(b.next.edits, edit)
+	b.next.edits, b.next.lastEditTime = append(b.next.edits, edit), time.Now()
 	if b.next.editCount++; b.next.editCount == fullBatchEditCount {
 		close(b.next.filled)
 	}
@@ -102,10 +108,17 @@ func (b *editBatcher) waitUntilDue(host *Host, fillsBatch bool) {
 	waitUntilClosed(last.ended, last.startTime.Add(host.timing.TickInterval/2))
 	b.mutex.Lock()
 	hasConcurrentEdits := last.editCount > 1 || next.editCount > 1
-	lastDuration := cmp.Or(last.endTime, time.Now()).Sub(last.startTime)
+	dueTime := last.startTime.Add(min(fillRatio*cmp.Or(last.endTime, time.Now()).Sub(last.startTime), host.timing.TickInterval))
 	b.mutex.Unlock()
-	if fillsBatch && hasConcurrentEdits {
-		waitUntilClosed(next.filled, last.startTime.Add(min(fillRatio*lastDuration, host.timing.TickInterval)))
+	if b.unfilledCount > 0 {
+		b.unfilledCount--
+	} else if fillsBatch && hasConcurrentEdits && time.Now().Before(dueTime) {
+		waitUntilClosed(next.filled, dueTime)
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		if next.editCount < fullBatchEditCount && dueTime.Sub(next.lastEditTime) > dueTime.Sub(last.startTime)/2 {
+			b.unfilledCount = unfilledBatchCount
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -186,4 +187,33 @@ func TestAwaitedMembersLearnOfAConfirmationWithoutAsking(t *testing.T) {
 			require.Equal(t, b.group.GetStatus().CommitIndex, group.GetConfirmedIndex())
 		}
 	})
+}
+
+// measureWriters returns the edits a second of writers that each wait for a reply, and then for a round trip of their own.
+func measureWriters(t *testing.T, writerCount int, fillsBatch bool) (editsPerSecond float64) {
+	runBatchTest(t, func(_ *testing.T, b *batchTest) {
+		const frameDelay, editCount = 100 * time.Microsecond, 100
+		b.network.frameDelay.Store(int64(frameDelay))
+		var writers sync.WaitGroup
+		start := time.Now()
+		for writer := range writerCount {
+			writers.Go(func() {
+				random := rand.New(rand.NewPCG(1, uint64(writer)))
+				for range editCount {
+					b.proposeEdit(fillsBatch)
+					time.Sleep(time.Duration((1 + 2*random.Float64()) * float64(frameDelay)))
+				}
+			})
+		}
+		writers.Wait()
+		editsPerSecond = float64(writerCount*editCount) / time.Since(start).Seconds()
+	})
+	return editsPerSecond
+}
+
+func TestWritersThatWaitForRepliesLoseLittleToFullBatches(t *testing.T) {
+	for _, writerCount := range []int{2, 4, 8, 16, 32} {
+		ratio := measureWriters(t, writerCount, true) / measureWriters(t, writerCount, false)
+		require.Greater(t, ratio, 0.8, "writerCount=%d", writerCount)
+	}
 }
