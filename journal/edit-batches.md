@@ -74,7 +74,7 @@ These are thousandths of a core in the profiles of 100 machines, at c0455cef and
 | The leader announces each confirmation in its next frame to each awaited member. | With the batches, followers' requests fell from 82 to 50. | 270 messages, which need no frames of their own |
 | The commit file is written after each apply, without a timer of 5 ms. | Not measured | During a stalled apply, it is up to 0.8 s old. |
 | **Terms with one position** are written and merged without the kernels, and a merge finds its next term without branches. | `BenchmarkEditBatch` on a busy machine, thousand edits a CPU second: rounds of 1, 5.2–6.4 to 6.4–7.8; of 2, 5.5–7.0 to 7.1–9.1; of 16, 12.0–12.7 to 13.5–14.6 | A second encoder, which a test compares with the first. The tables above do not include this. |
-AHEAD
+| Four or more edits of an organization that has just been searched are indexed at once, on a goroutine of their own. | On 100 machines, the largest organization's searches had waited a mean of 2.2 ms for their indexes. On 4 busy cores that wait was only 0.1 ms, and lower afterwards, so **the gain is not established.** | A wake-up for each such batch. The nodes' CPU time was equal in two pairs of runs. |
 
 The load controller does not count the wait for a full batch, or edits would throttle builds. A batch does not wait while edits are queued in the limiter, since those could not join it.
 
