@@ -117,6 +117,9 @@ So an organization's partitions may be 2.1 times as large from the fourth on. Th
 | Load; then until settled, s | 182; 66 | 214; 99 | 182; **134** | 215; **145** |
 | Fullest node at its peak | 1.40 | 1.74 | 1.47 | 1.78 |
 
+With the real disks' space, and a tenth or a fifth of the nodes too late to take a reader, the model still placed all readers, and settled within 187 s. On 18 real processes with scaled sizes and thresholds,
+one partition got six readers at once, and a job under traffic moved nothing and violated no promise. The readers started 14 s after that load had ended, when its measured growth had faded.
+
 **Four partitions have not run on real machines.** The cost of a search in 10 GB is extrapolated, and a paragraph, which sets the p99, takes longer there. `init --split-org` with 8 gives the earlier layout.
 For the other organizations, 80 and 100% of a node's mean in place of 60 saved 0.08 and 0.11 cores in the model. A skewed load then took 238 and 250 s in place of 214, and its peak was 2.1 and 2.4 in place of 1.7.
 
@@ -132,3 +135,10 @@ For the other organizations, 80 and 100% of a node's mean in place of 60 saved 0
 | Exchanges for data while other moves run, or from 6% | They competed with moves that would have sufficed: 83 s until settled in place of 64, and a peak of 1.59 in place of 1.39. |
 | Any exchange that gains | Edits then traded two partitions of 5 GB back and forth. Their sizes must now differ by an eighth. |
 | Earlier cuts for a fast-growing organization, at 40% of a node's mean | A skewed load took 196 to 199 s in place of 210, but a query searched 2.35 partitions in place of 2.27, and after an even load up to 2.57. |
+
+## Not done
+
+- The controller does not know a node's stolen time, so the partition of the second largest organization can have two slow machines among its three.
+- The nodes of busy partitions hold as much data as the others. By arithmetic, 15% more on the idlest nodes would relieve them by only 0.13 cores.
+- Of several new copysets, the planner fills one before it starts on the next.
+- Searches still wait while a split divides the catalog, and partitions of 10 GB will lengthen that.
