@@ -41,7 +41,12 @@ const (
 // chunkScanner searches the planner's current segment for a query of many terms, or with a rare one that is not probed.
 type chunkScanner struct {
 	*planner
-	ranker *ranker
+	// ranker is nil in a helper of a sharedScan, which appends to proposed.
+	ranker   *ranker
+	proposed []pendingDocument
+	// mayDefer means that scanDeferred follows the current steps.
+	mayDefer bool
+	deferred []*segmentPlan
 
 	plausible documentSet
 	runs      []documentRange
@@ -220,7 +225,10 @@ func (s *chunkScanner) adjustFirstPriority(markedCount int, isTooMany bool) {
 
 // proposeDocuments evaluates documents at once if it can, since their bounds are tight.
 func (s *chunkScanner) proposeDocuments(documents []pendingDocument) error {
-	if err := s.ranker.addPending(documents, 0); err != nil || s.usesMatchSet {
+	if s.ranker == nil {
+		s.proposed = append(s.proposed, documents...)
+		return nil
+	} else if err := s.ranker.addPending(documents, 0); err != nil || s.usesMatchSet {
 		return err
 	}
 	return s.ranker.evaluatePending()

@@ -18,6 +18,9 @@ type Lookup struct {
 	workmeter.Meter
 	// GetTime, if set, returns the Unix seconds of the attribute by which the scheme ranks recent documents, or minus infinity.
 	GetTime func(Ordinal) float64
+	// StartHelper, if set, lets a long query use idle cores.
+	StartHelper         HelperStarter
+	positionsPerScanner int
 
 	view  *View
 	query *queryplan.Plan
@@ -43,7 +46,7 @@ func countSegmentsPerPass(q *queryplan.Plan) int { return max(maxPairCount/(len(
 
 // NewLookup prepares q for the documents of v.
 func (v *View) NewLookup(q *queryplan.Plan) *Lookup {
-	return &Lookup{view: v, query: q, Meter: workmeter.Meter{Context: context.Background()}}
+	return &Lookup{view: v, query: q, positionsPerScanner: positionsPerScanner, Meter: workmeter.Meter{Context: context.Background()}}
 }
 
 // HasScores is false if every match has the score 0.

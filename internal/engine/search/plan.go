@@ -295,13 +295,19 @@ func (s *planner) visitSegments(visit func() error) error {
 		if s.segmentPlan = &s.plans[i]; i+2 < len(s.plans) {
 			s.plans[i+2].prefetchLists(s.getMinPendingBound() / s.plans[i+2].boostFactor)
 		}
-		startWork := s.lookup.GetTotalWork()
-		if err := visit(); err != nil {
+		if err := s.runStep(visit); err != nil {
 			return err
 		}
-		s.addSegmentWork(s.plans[i].sourceIndex, s.lookup.GetTotalWork()-startWork)
 	}
 	return nil
+}
+
+// runStep attributes the work of step to the current plan's segment.
+func (s *planner) runStep(step func() error) error {
+	sourceIndex, startWork := s.sourceIndex, s.lookup.GetTotalWork()
+	err := step()
+	s.addSegmentWork(sourceIndex, s.lookup.GetTotalWork()-startWork)
+	return err
 }
 
 // sortPlans puts the segments first that are likely to raise the threshold.
@@ -337,10 +343,13 @@ func (s *searcher) rankDocuments() error {
 	if s.usesMatchSet {
 		return cmp.Or(s.visitSegments(s.searchTerms), s.searchPrefixesAlone(), s.visitSegments(s.searchUnscored))
 	}
+	chunks := &s.scanner.chunks
+	chunks.mayDefer = s.lookup.canShareScans()
 	for slices.ContainsFunc(s.plans, func(plan segmentPlan) bool { return !plan.isFinished }) {
 		if err := cmp.Or(s.visitSegments(s.stepper.takeStep), s.ranker.evaluatePending()); err != nil {
 			return err
 		}
 	}
-	return nil
+	chunks.mayDefer = false
+	return chunks.scanDeferred()
 }

@@ -49,7 +49,9 @@ type windowScanner struct {
 // competitive by themselves are probed, and only for the documents that the sum of the others proposes.
 // It sums by chunk if there are many lists, or one without levels must be summed.
 func (s *windowScanner) searchWindows() error {
-	if s.hasManyTerms() {
+	if s.hasManyTerms() && s.chunks.deferScan() {
+		return nil
+	} else if s.hasManyTerms() {
 		return s.chunks.searchChunks()
 	}
 	w, scanCost := &s.window, 0.0

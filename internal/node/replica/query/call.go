@@ -117,12 +117,35 @@ func (w *worker) yieldIfDue() error {
 		return apierror.New(apierror.HedgeExpired, "the search needs over %s of a core", maxHedgeTime)
 	}
 	if !w.isHedge && w.hasMemoryForHelper() && w.nextTask.Load() < int64(len(w.reads)) {
-		if idle := w.scheduler.tryAcquireSlot(w.request.Org); idle != nil {
+		if idle := w.scheduler.tryAcquireSlot(w.request.Org, 0); idle != nil {
 			w.helperCount.Add(1)
 			w.helpers.Go((&worker{call: w.call, runTask: w.runTask, ticket: idle, query: w.query, generationID: w.generationID}).runRemainingTasks)
 		}
 	}
 	return nil
+}
+
+// startScanHelper is a search.HelperStarter. The helper never waits for a slot, because its search may hold one while it waits for the helper.
+func (w *worker) startScanHelper(scan func(keepsCore func() bool)) bool {
+	// Writes, the network and a router need the other cores, although they take no slot.
+	scheduler, org, spareCount := w.scheduler, w.request.Org, w.scheduler.coreCount/4
+	held := scheduler.tryAcquireSlot(org, spareCount)
+	if held == nil {
+		return false
+	}
+	go func() {
+		scan(func() bool {
+			if held != nil && held.isSliceOver() {
+				held.release()
+				held = scheduler.tryAcquireSlot(org, spareCount)
+			}
+			return held != nil
+		})
+		if held != nil {
+			held.release()
+		}
+	}()
+	return true
 }
 
 func (w *worker) hasMemoryForHelper() bool {

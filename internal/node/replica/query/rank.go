@@ -66,7 +66,7 @@ func (w *worker) startLookup(v *view) (*search.Lookup, error) {
 		return nil, err
 	}
 	lookup := v.Index.NewLookup(w.query.Plan)
-	lookup.Checkpoint = w.yieldIfDue
+	lookup.Checkpoint, lookup.StartHelper = w.yieldIfDue, w.startScanHelper
 	v.setRecencySource(lookup, w.query)
 	return lookup, nil
 }

@@ -107,11 +107,11 @@ func (s *scheduler) acquireSlot(ctx context.Context, org string, isLongQuery boo
 	return t, nil
 }
 
-// tryAcquireSlot returns a running ticket if a core has no search, and otherwise nil.
-func (s *scheduler) tryAcquireSlot(org string) *ticket {
+// tryAcquireSlot returns a running ticket if over spareCount cores have no search, and otherwise nil.
+func (s *scheduler) tryAcquireSlot(org string, spareCount int) *ticket {
 	s.mutex.Lock()
 	t := s.newTicketLocked(org)
-	isRunning := len(s.waiting) == 0 && s.runningCount < s.coreCount && s.requestSlotLocked(t)
+	isRunning := len(s.waiting) == 0 && s.runningCount+spareCount < s.coreCount && s.requestSlotLocked(t)
 	s.mutex.Unlock()
 	if !isRunning {
 		t.release()

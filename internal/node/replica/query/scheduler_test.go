@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
@@ -288,5 +289,31 @@ func TestSearchesThatWaitForTheDiskLeaveTheirSlotsToOthers(t *testing.T) {
 		s.mutex.Unlock()
 		clients.Wait()
 		require.Zero(t, len(s.orgs)+s.runningCount+s.blockedCount)
+	})
+}
+
+func TestScanHelperTakesOnlyASpareSlotAndLosesItToASearch(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		s := newTestScheduler()
+		w := &worker{call: &call{Server: &Server{scheduler: s}, request: &pb.SearchRequest{Org: "org"}}}
+		var tickets []*ticket
+		startSearch := func() { tickets = append(tickets, s.tryAcquireSlot("org", 0)) }
+		startSearch()
+		startSearch()
+		ended := make(chan struct{})
+		require.True(t, w.startScanHelper(func(keepsCore func() bool) {
+			defer close(ended)
+			for keepsCore() {
+				time.Sleep(timeSlice)
+			}
+		}))
+		time.Sleep(10*timeSlice + timeSlice/2)
+		require.False(t, w.startScanHelper(nil))
+		startSearch()
+		<-ended
+		for _, held := range tickets {
+			held.release()
+		}
+		require.Empty(t, s.orgs)
 	})
 }
