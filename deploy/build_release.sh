@@ -23,7 +23,7 @@ for architecture in "$@"; do
     -ldflags "-X $(go list -m)/internal/cli.releaseVersion=$version" -o "$staging_directory/$name/genswitch" ./cmd/genswitch
   cp -R README.md CHANGELOG.md LICENSE docs examples journal "$staging_directory/$name"
   cp -R deploy/{grafana,haproxy,helm,prometheus,systemd} "$staging_directory/$name/deploy"
-  cp --parents benchmarks/README.md {benchmarks,checks}/*/README.md "$staging_directory/$name"
+  cp --parents benchmarks/README.md {benchmarks,checks}/*/README.md internal/testing/chaos/README.md "$staging_directory/$name"
   tar -C "$staging_directory" --sort=name --owner=0 --group=0 --numeric-owner --mode=u+rw,go=rX --mtime="@$modification_time" -cf - "$name" |
     gzip -n >"$output_directory/$name.tar.gz"
   archives+=("$name.tar.gz")

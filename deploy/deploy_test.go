@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -59,16 +60,19 @@ func TestLinksOfManualResolveInReleaseArchive(t *testing.T) {
 	copying.Dir, copying.Env = "..", append(os.Environ(), "staging_directory="+root, "name=.")
 	output, err := copying.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	pages, err := filepath.Glob(filepath.Join(root, "docs", "*.md"))
-	require.NoError(t, err)
-	require.NotEmpty(t, pages)
-	for _, page := range append(pages, filepath.Join(root, "README.md"), filepath.Join(root, "CHANGELOG.md")) {
+	linkPattern, linkCount := regexp.MustCompile(`\]\(([\w./-]+)[#)]`), 0
+	require.NoError(t, filepath.WalkDir(root, func(page string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(page) != ".md" {
+			return err
+		}
 		text, err := os.ReadFile(page)
-		require.NoError(t, err)
-		for _, link := range regexp.MustCompile(`\]\(([\w./-]+)[#)]`).FindAllStringSubmatch(string(text), -1) {
+		for _, link := range linkPattern.FindAllStringSubmatch(string(text), -1) {
+			linkCount++
 			if _, err := os.Stat(filepath.Join(filepath.Dir(page), link[1])); err != nil {
-				t.Errorf("%s links to %s, which is not in the archive", filepath.Base(page), link[1])
+				t.Errorf("%s links to %s, which is not in the archive", strings.TrimPrefix(page, root), link[1])
 			}
 		}
-	}
+		return err
+	}))
+	require.NotZero(t, linkCount)
 }
