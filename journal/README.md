@@ -4,7 +4,7 @@ One entry for each key decision: the problem, the options with their measurement
 are those of the commit and machine that an entry describes.
 
 [bugs/](bugs) has one entry for each bug: who found it, how it showed, its cause, the fix, the test and the cost. An entry gives the state at its time;
-[Known issues](../README.md#known-issues) lists what is open now.
+[Known issues](../docs/known-issues.md) lists what is open now.
 
 ## Rebuild and cutover
 

@@ -1,6 +1,6 @@
 # Which bugs stay open, and why?
 
-Each item is one row of [the known issues](../README.md#known-issues), except that the three ways to lose a last intact text are separate. A name is that of its script.
+Each item is one row of [the known issues](../docs/known-issues.md), except that the three ways to lose a last intact text are separate. A name is that of its script.
 Ranks: 1 loses data or leaks; 2 is a wrong answer, a false report or an outage from ordinary use; 3 is another outage; 4 is another broken promise.
 
 | Group | Rank 1 | 2 | 3 | 4 | All |

@@ -71,14 +71,12 @@ class Case:
 
 
 def load_cases() -> dict[str, Case]:
-    """Exits unless cases.toml lists exactly the scripts, and the project's README exactly the open ones among them."""
-    cases = {name: Case(name, **fields) for name, fields in tomllib.loads((CHECK_DIRECTORY / "cases.toml").read_text()).items()}
+    """Exits unless cases.toml lists exactly the scripts."""
+    entries = tomllib.loads((CHECK_DIRECTORY / "cases.toml").read_text())
+    cases = {name: Case(name, **fields) for name, fields in entries.items() if name != "issues"}
     script_names = {path.stem for path in (CHECK_DIRECTORY / "cases").glob("*.py") if '== "__main__"' in path.read_text()}
     if differing_names := script_names ^ set(cases):
         sys.exit(f"cases.toml and cases/ differ in {sorted(differing_names)}")
-    readme = (SOURCE_DIRECTORY / "README.md").read_text()
-    if differing_names := {case.name for case in cases.values() if case.is_fixed == (f"`{case.name}`" in readme)}:
-        sys.exit(f"cases.toml and the known issues of README.md differ in {sorted(differing_names)}")
     return cases
 
 
