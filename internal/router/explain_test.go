@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -55,4 +56,23 @@ func TestExplainWaitsForMapWithItsGeneration(t *testing.T) {
 	defer time.AfterFunc(100*time.Millisecond, func() { _ = f.server.watcher.OfferMap(next) }).Stop()
 	reply, text := f.sendRequest(explainTarget, strings.NewReader(`{"query":"","user":"u"}`))
 	require.Equal(t, http.StatusOK, reply.StatusCode, text)
+}
+
+// An attempt that has lost to another can encode its request after FetchStatistics has returned, while handleExplain modifies
+// the query. That would make the encoder panic. A retry shows which memory the attempts read, without that timing.
+func TestAttemptsForStatisticsDoNotReadTheCallersQuery(t *testing.T) {
+	query := &pb.SearchRequest{Org: "o", User: "u", Query: "original"}
+	var received []string
+	node := &fakeNode{partitionCount: 1, onRead: func(*pb.PartitionRead) uint64 { return 1 }}
+	node.onStatistics = func(request *fakeSearch) (*pb.PartitionStatistics, error) {
+		if received = append(received, request.Query); len(received) == 1 {
+			query.Query = "modified"
+			return nil, apierror.New(apierror.ReplicaNotReady, "the first attempt fails")
+		}
+		return &pb.PartitionStatistics{Range: getRangeAmong(1, 1), GenerationId: 1, Principals: &pb.Principals{}}, nil
+	}
+	f := startFixture(t, node, &pb.Generation{Id: 1, Name: "g1", Scheme: []byte(analysis.BenchmarkSchemeJSON)})
+	_, _, err := f.server.searcher.FetchStatistics(t.Context(), query)
+	require.NoError(t, err)
+	node.runLocked(func() { require.Equal(t, []string{"original", "original"}, received) })
 }

@@ -13,13 +13,13 @@ import (
 )
 
 // FetchStatistics returns the generation that would answer query, with its statistics and the organization's scheme.
-// It sets query.QueryVersion like RunSearch.
+// It sets query.QueryVersion like RunSearch. The caller may modify query afterwards, since abandoned attempts read a copy.
 func (s *Searcher) FetchStatistics(ctx context.Context, query *pb.SearchRequest) (*pb.PartitionStatistics, *analysis.Scheme, error) {
 	orgRange := keyspace.GetOrgRange(query.Org)
 	var scheme *analysis.Scheme
 	reply, err := followGenerationChanges(ctx, query, func() (*pb.PartitionStatistics, error) {
 		reply, err := followMapChanges(ctx, s, query, func(current *clustermap.Map) (*pb.PartitionStatistics, error) {
-			return s.newDistributedSearch(ctx, current.FindPartitions(orgRange), query, nil).CollectStatistics(s.guessGenerationID(query))
+			return s.newDistributedSearch(ctx, current.FindPartitions(orgRange), query.CloneVT(), nil).CollectStatistics(s.guessGenerationID(query))
 		})
 		if err == nil {
 			scheme, err = s.fetchScheme(ctx, reply.GenerationId, reply.GenerationName)
