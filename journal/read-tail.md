@@ -37,6 +37,13 @@ Of the last row's further rounds, 3.3 points fetched texts, because this seed's 
 A limit of 100 ms gained nothing. Twice the p99, up to 150 ms, gave 0.24 barriers in place of 0.40, and raised the revocations' p99 from 117 to 144 ms.
 Routers do not avoid skipped replicas, and a late replica does not wait for a forwarded bound. Both would concern the remaining 2% of the calls, and a router calls one replica only every 100 ms, which outlasts most skips.
 
+| Real processes: `uneven`, 240,000 documents, 8 organizations; three alternating runs, p99 in ms | Without the changes of the first table | With them |
+| --- | --- | --- |
+| The largest organization's worst 10 s | 115; 43; 83 | 92; 35; 51 |
+| Revocations | 123; 37; 82 | 118; 29; 53 |
+
+Each run drew its own slow machines, which matter more than the version. In the three slowest runs, witnesses were up to half of the slowest 1%, probably because two voters of a partition were slow. No run had a violation.
+
 ## Popular documents
 
 Edits follow Zipf's law, so the most popular document is edited about 130 times a second. I had assumed that a search rarely meets an unconfirmed write.
@@ -73,8 +80,15 @@ A long query does not wait, since it sets the p99, and neither does a node with 
 | Idle | 3% | 41 | 37; 113 and 42; 119 |
 | Busy | 72% | 32 | 47; 124 and 50; 129 |
 
-So it costs 10 ms where no queue forms. By the table above, a threshold saves a short query a quarter of its ranking, which extrapolates to a sixth of a busy node's time for split organizations. **Its gain under saturation was not measured.**
+So it costs 10 ms where no queue forms. By the table above, a threshold saves a short query a quarter of its ranking, which extrapolates to a sixth of a busy node's time for split organizations.
 A first version read 46 texts, because it counted the sample's tied scores as worse. The sample now has IDs.
+
+| Real processes: `uneven --no-stalls`, 4 organizations, partitions of 200 MB, 3,300 queries a second; three alternating runs | Before | After |
+| --- | --- | --- |
+| Cores for the live load | 16.8; 16.2; 17.5\* | **15.5; 15.4;** 17.2\* |
+| The largest organization's worst p99, ms | 105; 109; 279\* | 194; 90; 848\* |
+
+In the runs with \*, the host withheld over 200 CPU-seconds, and the 848 came with 417 failed requests. **So the CPU time fell by 6%, and no gain in the p99 is shown.** It has not run on many machines.
 
 ## Hedges
 
