@@ -47,17 +47,20 @@ It covers parsing, statistics and ranking, and not the calls, the catalog's chec
 
 | Queries | 20,000 documents: µs without, with | 200,000 |
 | --- | --- | --- |
-| The benchmark's queries of up to 100 bytes | 151, 182 | 517, 742 |
-| All of them, with the 2% of paragraphs | 250, 488 | 1,243, 2,665 |
+| The benchmark's queries of up to 100 bytes | 121, 149 | 460, 659 |
+| All of them, with the 2% of paragraphs | 242, 312 | 1,152, 1,625 |
+| The same while a paragraph's overlay had its own pass | 292, 593 | 1,206, 3,211 |
 | The same before the overlay's pass pruned by the usual pass's threshold | 271, 684 | 1,108, 3,783 |
 | A requester's address, which finds nothing without fields | 9, 33 | 11, 81 |
 | A tag of 2% of the documents | 45, 130 | 92, 765 |
 | `com`, which every requester has | 31, 1,210 | 100, 18,783 |
 | The first search, which derives both indexes | 18 ms, 2.3 MiB | 305 ms, 16 MiB |
 
-**The goal of 1.3 times is met only for short queries in the smaller organization.** The overlay costs about 90 ns for each of its documents, since it has no champions: a third of that locates them in their segments.
-A paragraph has several tags among its words, and its overlay is bounded by document, not by chunk. Two steps remain: cache each frequent element's documents by segment, as grants are,
-and give the documents that have only a frequent element a usual pass with a constant added to the threshold.
+A paragraph has several tags among its words, and the overlay's pass bounds by document, not by chunk. So a long query that needs any one word now ranks all documents in the usual pass, with a threshold that is lower by the overlay's highest score.
+At first that applied only if every term was a word of the query by itself. Half of the paragraphs then kept both passes, and the larger organization took 1.9 times as long as without fields.
+
+**The goal of 1.3 times is met in the smaller organization, and the larger one has 1.4.** The overlay costs about 90 ns for each of its documents, since it has no champions: a third of that locates them in their segments.
+Two steps remain: cache each frequent element's documents by segment, as grants are, and let short queries rank a frequent element's documents in the usual pass too.
 
 Without fields, a search gains one test of a nil pointer for each batch and each clause, and indexing gains nothing.
 `benchmarks/engine` on 100,000 documents, run alternately five times on a busy machine, gave equal results and no slowdown: 295, 313, 324, 306, 297 µs before, and 271, 303, 280, 286, 284 after. Its noise exceeds 2%.
@@ -77,7 +80,7 @@ With fields, a search depends on all recent writes of its organization, like a s
 | **The complete copy alone, from which a search drops positions only in a document with both readable and unreadable sections** | Chosen. |
 
 The chosen design has one plan and one evaluator for every reader, so scores cannot differ. A user who may read no section of a document never touches its copy, which is the usual case of a customer.
-Only a partial reader depends on dropped positions, at seven sites. Removing any one of them fails `search.TestUnreadableSectionsChangeNoAnswer`, on 6 to 40 of its 40 seeds.
+Only a partial reader depends on dropped positions, at eight sites. Removing any one of them fails `search.TestUnreadableSectionsChangeNoAnswer`. `-section-seeds` runs more than its 40 corpora.
 
 **Further channels that had to be closed:**
 
@@ -98,6 +101,9 @@ The last one costs such a reader a further round whenever a ticket with notes ha
 - A plan for each prefix took one word from 2,465 to 473 µs, but several words from 5,464 to 9,734, and a phrase from 2,301 to 12,916. Masking each segment by its matches first gained nothing.
 - I took the set of principals that sections have ever allowed to cover every earlier reader. But the catalog frees a principal's ID with its last reference, so revoking a user's last section made them a user who had never had one.
   Their search then waited for no confirmation of that revocation. `listing.TestPageDependsOnTheWritesToReadableSections` found it. Freeing such an ID now makes every search depend on that write.
+- I took dropped positions and exclusions to be all that a partial reader needs. But a clause is *implied* if every proposed document satisfies it, and several prefixes propose documents by their bounds.
+  So `ref* OR charge*` returned, with the score 0, a document that had such a word only in an unreadable section. The first 40 seeds missed it, and it showed only when an unrelated change shifted their random numbers.
+  No clause is implied any more where a reader may be partial. The test now has queries of prefixes alone, which fail on 38 of 40 seeds without that. The costs below were measured before it.
 
 ### Cost of sections
 

@@ -12,13 +12,13 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
-// At some boosts, the overlay alone scores below the other document, and its sum with the stop word above.
-func TestLongQueryFindsADocumentWithOnlyAStopWordAndAField(t *testing.T) {
+// At some boosts, the overlay alone scores below the other document, and its sum with a term that is no match above.
+func TestLongQueryFindsADocumentThatMatchesOnlyByAField(t *testing.T) {
 	scheme, bestIDs := getPreset(t, "english"), map[string]bool{}
-	view := buildIndex(scheme, reference.Document{ID: "field", Body: "the"}, reference.Document{ID: "body", Body: "printer printer"}).GetView()
+	view := buildIndex(scheme, reference.Document{ID: "field", Body: "paper and other words"}, reference.Document{ID: "body", Body: "printer printer"}).GetView()
 	for boost := 0.01; boost < 2; boost += 0.01 {
 		scheme.Fields = []analysis.AttributeField{{Name: "tags", Boost: boost}}
-		query := parser.ParseQuery(scheme, "the printer refund one two three four", true)
+		query := parser.ParseQuery(scheme, "title:paper OR printer OR refund OR one OR two OR three OR four", false)
 		lookup := view.NewLookup(query.Plan)
 		statistics, err := lookup.CollectStatistics()
 		require.NoError(t, err)

@@ -120,7 +120,9 @@ func generateSectionCorpus(t *testing.T, random *rand.Rand, documentCount int) *
 			x.index.Remove(Ordinal(ordinal))
 		}
 	}
-	runMerges(t, c.full.index)
+	if runMerges(t, c.full.index); random.IntN(2) == 0 {
+		require.NoError(t, c.full.index.GetView().segments[0].deriveImpactMaps(t.Context().Err))
+	}
 	c.reference = reference.NewIndex(c.scheme, expected[:documentCount*9/10])
 	return c
 }
@@ -169,6 +171,7 @@ func (c *sectionCorpus) checkQuery(t *testing.T, text string, matchAny bool, min
 		require.NoError(t, full.FindMatches(t.Context(), Options{Statistics: statistics}, acceptsEach, &matches))
 		require.Zero(t, matches.SymmetricDifferenceCardinality(&expectedMatches), "%q, matchAny=%t", text, matchAny)
 	}
+	require.Equal(t, all[:min(len(all), 3)], compareHits(Options{Limit: 3, Candidates: &matches}), text)
 	sorted := compareHits(Options{Limit: 5, FillPage: func(page Page) error {
 		page.OfferTies(nil, &matches)
 		return nil
@@ -192,7 +195,11 @@ func TestUnreadableSectionsChangeNoAnswer(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 3))
-			c, sectionHitCount := generateSectionCorpus(t, random, selectOne(random, 30, 30, 300)), 0
+			documentCount := selectOne(random, 30, 30, 300)
+			if seed%40 == 0 {
+				documentCount = 3000 // Some steps need a segment of this size.
+			}
+			c, sectionHitCount := generateSectionCorpus(t, random, documentCount), 0
 			for range 30 {
 				matchAny := random.IntN(2) == 0
 				sectionHitCount += c.checkQuery(t, generateQuery(random), matchAny, selectOne(random, 0, 0, 0, 2))
