@@ -103,7 +103,7 @@ The last one costs such a reader a further round whenever a ticket with notes ha
   Their search then waited for no confirmation of that revocation. `listing.TestPageDependsOnTheWritesToReadableSections` found it. Freeing such an ID now makes every search depend on that write.
 - I took dropped positions and exclusions to be all that a partial reader needs. But a clause is *implied* if every proposed document satisfies it, and several prefixes propose documents by their bounds.
   So `ref* OR charge*` returned, with the score 0, a document that had such a word only in an unreadable section. The first 40 seeds missed it, and it showed only when an unrelated change shifted their random numbers.
-  No clause is implied any more where a reader may be partial. The test now has queries of prefixes alone, which fail on 38 of 40 seeds without that. The costs below were measured before it.
+  No clause is implied any more where a reader may be partial. The test now has queries of prefixes alone, which fail on 38 of 40 seeds without that. It changed no ratio of ranking by more than 0.08, which is within the noise.
 
 ### Cost of sections
 
