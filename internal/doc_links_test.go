@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 var (
@@ -55,4 +57,19 @@ func TestRelativeLinksInMarkdownResolve(t *testing.T) {
 	if err != nil || linkCount == 0 {
 		t.Fatalf("checked %d links: %v", linkCount, err)
 	}
+}
+
+func TestErrorReferenceListsExactlyTheCodesOfTheAPI(t *testing.T) {
+	listCodes := func(filePath, pattern string) []string {
+		text, err := os.ReadFile(filePath)
+		require.NoError(t, err)
+		var codes []string
+		for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(string(text), -1) {
+			codes = append(codes, match[1])
+		}
+		require.NotEmpty(t, codes, filePath)
+		return codes
+	}
+	require.ElementsMatch(t, listCodes("../api/error.go", `\bCode\w+ += "(\w+)"`),
+		listCodes("../docs/errors-and-limits.md", "(?m)^\\| \\d{3}[\\d, ]* \\| `(\\w+)` \\|"))
 }

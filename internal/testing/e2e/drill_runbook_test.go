@@ -54,7 +54,7 @@ func TestDrillRunbooksOfBackupRestoreAndStandby(t *testing.T) {
 	shop.writeRange(0, 20, shop.newChange)
 	environment := append(primary.getRunbookEnvironment(), "REPOSITORY="+root+"/search", "NEW_REPOSITORY="+root+"/promoted",
 		"PRIMARY=--data-dir="+primary.Directory, "TARGET=--data-dir="+target.Directory, "STANDBY=--data-dir="+standby.Directory)
-	for _, page := range []string{"backup.md", "restore.md", "standby.md"} {
+	for _, page := range []string{"guide/7-backup.md", "standby.md"} {
 		runRunbook(t, page, environment...)
 	}
 	shop.requireRestored(target, "shop", oldGeneration)

@@ -132,7 +132,7 @@ func runRollingUpgrade(t *testing.T, current, next string, nextVersion version.V
 	replaceBinary(next, f.Nodes[0], f.Routers[1])
 	checkVersion(f, false)
 
-	require.Contains(t, runRunbook(t, "upgrade.md", f.getRunbookEnvironment()...), fmt.Sprint("The cluster version is ", nextVersion))
+	require.Contains(t, runRunbook(t, "guide/8-upgrade.md", f.getRunbookEnvironment()...), fmt.Sprint("The cluster version is ", nextVersion))
 	checkVersion(f, true)
 	downgraded := f.Nodes[2]
 	require.NoError(t, downgraded.Terminate())
