@@ -31,3 +31,26 @@ I had expected the gains of these changes to add up. Each had been measured by i
 ## A second question
 
 Since then, the largest organization has four partitions with six readers each, a busy node gets a threshold from the first answer, a settled layout stays still, and large merges run only on idle machines. Does that free enough CPU time?
+
+## The second run freed a core, and lost to its load
+
+One run at fd18165e, with seed 4145095828 and default settings, for 235 core-hours. No promise was violated in 302 million checks. **No phase kept the guards.** The hosts were the noisiest yet: 15 machines lost over 1.7 cores in the build, against 6 and 8 before.
+
+**The bulk load timed out** after 440 s with 98.8% of the documents. One copyset ran out of disk space, and [the layout](expected-load.md) took 160 s more to settle, with five uneven partitions for the largest organization. I ended the run after the rollback.
+
+| At the full load | The first 25 s | In the build | After the cutover |
+| --- | --- | --- | --- |
+| Query p50; p99, ms | 15; 442 | 21; 387 | 15; 277 |
+| Organizations of one partition | 12; 93 | 17; 93 | 12; 63 |
+| The largest organization | 49; 541 | 53; 254 | 36; 223 |
+| Its rounds; barriers; ms in searches | 1.08; 0.4; 11 | 1.05; 0.3; 12 | 1.04; 0.1; 14 |
+| **Limit:** one plain round trip | 5; 84 | 7; 123 | 5; 58 |
+| Stale, refused or never sent | 3.9% | 0.8% | 0.2% |
+| Mean cores: node; workers; router; sending | 2.4; 0.1; 0.6; 1.1 | 2.9; 0.6; 0.6; 1.3 | 3.1; 0.1; 0.6; 1.1 |
+
+- **Serving the first generation took 4.3 cores,** against 5.8 in the first run and 5.0 before it. The changes were measured only together.
+- **One copyset set the p99.** It had a partition of the second largest organization and no readers, and its machines lost 2 to 4 cores. Over four fifths of the time of the build's slowest queries was spent there.
+- Half of the machines had built the generation after 41 s, and 90% after 49. `ready` waited 81 s for that copyset, and the gate took 4.
+- The first 10 s refused 7,000 edits, and a quarter of the largest organization's answers were then stale. One edit took 5.6 s to become visible.
+
+I suspected that machines with consecutive numbers share a host, which would have made the benchmark's zones wrong. Their stolen time is uncorrelated in three runs (−0.17 to −0.05).
