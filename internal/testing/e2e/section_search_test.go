@@ -228,7 +228,8 @@ func (c *sectionCorpus) requireVisibleDefects() {
 }
 
 // requireEqualAnswers compares the answers of each user with those on a corpus without the sections that the user may not read.
-func (c *sectionCorpus) requireEqualAnswers() {
+// It calls afterRewrite once each such corpus is written.
+func (c *sectionCorpus) requireEqualAnswers(afterRewrite func()) {
 	answersByUser := map[string][]string{}
 	for user := range sectionPrincipals {
 		require.Equal(c.t, user != "customer", c.requireReferenceHits(user) > 0)
@@ -237,6 +238,7 @@ func (c *sectionCorpus) requireEqualAnswers() {
 	c.requireVisibleDefects()
 	for user, answers := range answersByUser {
 		c.writePuts(c.removeUnreadable(user))
+		afterRewrite()
 		expected := c.recordAnswers(user)
 		require.Len(c.t, answers, len(expected))
 		for i := range expected {
@@ -251,17 +253,25 @@ func TestUnreadableSectionsChangeNoAnswer(t *testing.T) {
 	corpora := []*sectionCorpus{newSectionCorpus(f, "whole", 400), newSectionCorpus(f, "split", 150)}
 	f.buildNewGeneration()
 	for _, c := range corpora {
-		c.requireEqualAnswers()
+		c.requireEqualAnswers(func() {})
 	}
 }
 
 func TestUnreadableSectionsChangeNoAnswerFromATable(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"split": 3}, NodeArguments: tableArguments})
 	c := newSectionCorpus(f, "split", 300)
-	// Only the table of the new generation has seen all documents, and so is not replaced.
-	f.buildNewGeneration()
-	f.cutOver()
 	c.generations = []string{newGeneration}
-	c.waitForRounds(f.api, client.SearchRequest{Query: "zebra"}, guessedRounds)
-	c.requireEqualAnswers()
+	buildTable := func() {
+		f.buildNewGeneration()
+		f.cutOver()
+		c.waitForRounds(f.api, client.SearchRequest{Query: "zebra"}, guessedRounds)
+	}
+	buildTable()
+	// Edits make a node replace the table within 10 s, by one that estimates the frequencies in segments with deleted documents.
+	// The table of a new build counts them, and stays until the next edits.
+	c.requireEqualAnswers(func() {
+		f.rollBack()
+		require.NoError(t, retryWhile(f.ctx, client.IsTransient, func() error { return f.api.DropGeneration(f.ctx, newGeneration, true) }))
+		buildTable()
+	})
 }
