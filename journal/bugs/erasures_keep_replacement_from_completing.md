@@ -8,4 +8,4 @@
 
 **Fix** Open: tried and failed. With [a prototype](../interrupted-transfers.md#a-prototype) the first snapshot arrived, but the recipient needed another whole one.
 
-**Test** The script, an expected failure. Its control erases nothing.
+**Test** The script, an expected failure. Its control erases nothing. It limits the connections that the recipient opens too, since a filter by port missed the texts that it fetches.
