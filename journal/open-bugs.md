@@ -7,7 +7,7 @@ Ranks: 1 loses data or leaks; 2 is a wrong answer, a false report or an outage f
 | --- | --- | --- | --- | --- | --- |
 | Tried and failed | 3 | 7 | 4 | 2 | 16 |
 | Unfixable, or outside the fault model | 7 | 2 | 4 | 5 | 18 |
-| Not reached | 4 | 6 | 11 | 19 | 40 |
+| Not reached | 4 | 6 | 10 | 19 | 39 |
 
 ## Tried and failed
 
@@ -65,7 +65,6 @@ No fix was tried for these. Many are what remains after a fix, and some have a d
 | 2 | [`title_correction_outranks_exact_title`](bugs/title_correction_outranks_exact_title.md) |
 | 2 | [A stale answer that omitted a ticket for 10 s](bugs/stale_queries_index_same_tickets.md), not reproduced |
 | 2 | [A bulk request that failed beside searches](overload-left-open.md), not reproduced |
-| 3 | [`feeder_never_sends_ticket_under_1_mib`](bugs/feeder_never_sends_ticket_under_1_mib.md) |
 | 3 | [`k21_memberships_never_split`](bugs/k21_memberships_never_split.md) |
 | 3 | [`lost_revocations_stop_routers`](bugs/lost_revocations_stop_routers.md) |
 | 3 | [`missed_split_waits_for_descendant`](bugs/missed_split_waits_for_descendant.md) |

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -107,5 +108,15 @@ func TestSingleLineMayTakeMinutesToTransfer(t *testing.T) {
 		items, err := sender.writeLines(t.Context(), []change{{line: make([]byte, 4<<20)}}, false)
 		require.NoError(t, err)
 		require.Len(t, items, 1)
+	})
+}
+
+func TestFullRequestOfSeveralLinesMayTakeOverAMinuteToTransfer(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		sender := feeder{search: client.New([]string{"http://router"}, "token", client.WithHTTPClient(&http.Client{Transport: slowLink{}}))}
+		startTime := time.Now()
+		_, err := sender.sendRequest(t.Context(), []byte(strings.Repeat(strings.Repeat("x", maxRequestBytes/8-1)+"\n", 8)), false)
+		require.NoError(t, err)
+		require.Greater(t, time.Since(startTime), writeTimeout)
 	})
 }

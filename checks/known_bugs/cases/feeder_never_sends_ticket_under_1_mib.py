@@ -1,5 +1,6 @@
 """The feeder must send a ticket of 1,000,000 bytes over a link of 12 KB/s, which needs 84 s for it. It takes up to 150 s, and needs root and ip.
 
+A small ticket of the same transaction shares its request.
 With --control, the same number of characters has 1,125,000 bytes, so that the ticket gets a request of its own.
 """
 import ctypes
@@ -30,7 +31,7 @@ def run_scenario(is_control: bool) -> tuple[object, object]:
         listener.listen()
         start_thread(accept_connections, listener, int(cluster.routers[0].get_flag("--listen").split(":")[1]), BYTES_PER_SECOND)
         with start_feeder(cluster, database, f"http://127.0.0.1:{listener.getsockname()[1]}"):
-            database.run_sql(f"""INSERT INTO tickets VALUES ('acme', 1, 'A ticket', 'open', 'ann', 'support');
+            database.run_sql(f"""INSERT INTO tickets VALUES ('acme', 1, 'A ticket', 'open', 'ann', 'support'), ('acme', 2, 'A small ticket', 'open', 'ann', 'support');
                 INSERT INTO comments (org, ticket_id, body) VALUES ('acme', 1, repeat('{word}', 125000))""")
             is_drained = database.wait_until_outbox_is_empty(TIMEOUT_SECONDS)
         log_event(Path(cluster.directory, "feeder.log").read_text())
