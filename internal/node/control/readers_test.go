@@ -85,7 +85,7 @@ func TestReadersFollowTheExpectedAndThenTheMeasuredLoad(t *testing.T) {
 	model.loadCorpus(5*time.Second, false)
 	loads := model.computeSearchLoads()
 	for _, meanLoad := range []float64{0.1, 1, 2, 4, 0.1} {
-		require.Less(t, model.applySearchLoad(loads, meanLoad), 1.55, "meanLoad=%g", meanLoad)
+		require.Less(t, model.applySearchLoad(loads, meanLoad), 1.5, "meanLoad=%g", meanLoad)
 		require.Zero(t, model.moveCount, "the expected load moves nothing: meanLoad=%g", meanLoad)
 		require.Equal(t, 24, model.countReaders())
 	}

@@ -139,7 +139,10 @@ func TestCanceledAuditEndsWithinMembershipsAndWithinAGeneration(t *testing.T) {
 	pinned := current.generations[1].GetIndex(splitOrg).PinIndex(org)
 	defer pinned.Release()
 	require.NotEmpty(t, canceled.compareGeneration(t.Context(), "g1", pinned.Index, org, catalog.GetEmptyView()))
+	documentCount := 0
+	canceled.pause = func() { documentCount++ }
 	require.Empty(t, canceled.compareGeneration(ctx, "g1", pinned.Index, org, catalog.GetEmptyView()))
+	require.Equal(t, 1, documentCount)
 }
 
 func TestAuditOfDamagedSegmentIsVoidAndRepairsIt(t *testing.T) {
