@@ -213,6 +213,7 @@ are those of the commit and machine that an entry describes.
 | [Faults on separate machines](real-machine-faults.md) | What happens under load when whole machines fail? |
 | [Independent promise check](promise-check.md) | What does a black-box check, written from the docs, find? |
 | [Promise check of witnesses](promise-check-witnesses.md) | Do the promises hold with witnesses, tables and staged snapshots? |
+| [Promise check of sections](promise-check-sections.md) | Can a section be read, and do the promises hold with fewer rounds and frames? |
 | [Protocol model](protocol-model.md) | Do the barrier, the gate and the route hold in every interleaving? |
 | [End-to-end tests](end-to-end-tests.md) | Can the tests on real processes fail, and what do they cost? |
 | [Review of the safety-critical code](library-review.md) | Which defects did reading find? |
