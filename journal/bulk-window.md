@@ -7,7 +7,7 @@ Nine machines loaded 220 MB/s, and so did 24, with 70% of their cores idle. A lo
 ## Method
 
 Goroutine dumps, taken each second during a load on one machine, showed where requests waited. Between 45% and 80% of those in nodes waited for the
-[write window](../docs/overload.md), which halves when small requests take over 30 ms. Below 1 MiB a node runs one record at a time, and pauses for up to twice its duration.
+[write window](../docs/development/load-control.md#nodes), which halves when small requests take over 30 ms. Below 1 MiB a node runs one record at a time, and pauses for up to twice its duration.
 **That this also limited the 24 machines is an inference.** Their revocation p99 in an earlier load was 129 ms.
 
 ## Two causes
