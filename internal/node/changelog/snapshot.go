@@ -56,6 +56,17 @@ type snapshotProgress struct {
 // hasAdvanced reports whether the transfer has sent data since the last call, or waits for other transfers.
 func (p *snapshotProgress) hasAdvanced() bool { return p.hasSentChunk.Swap(false) || p.isQueued.Load() }
 
+// isTransferRunning ignores a transfer that has sent nothing, and one whose recipient is silent.
+func (s *snapshotTransfers) isTransferRunning() bool {
+	g := s.group
+	for _, peer := range g.peers {
+		if peer.isSendingSnapshot && peer.snapshotProgress.sentBytes.Load() > 0 && g.tick-peer.contactTick < 2*g.timing.ElectionTicks {
+			return true
+		}
+	}
+	return false
+}
+
 // startSnapshotTransfer answers Raft's request to send a snapshot to recipient.
 func (s *snapshotTransfers) startSnapshotTransfer(recipient memberID) {
 	g := s.group

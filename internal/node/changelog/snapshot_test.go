@@ -107,27 +107,44 @@ func TestLeaderRetainsEntriesAfterDelayedSnapshot(t *testing.T) {
 	})
 }
 
-func TestRecipientNeedsOneSnapshotAlthoughTheLogPassesItsLimitMeanwhile(t *testing.T) {
+// startSlowSnapshot returns once nodeC has received a quarter of a snapshot that takes 16 s.
+func startSlowSnapshot(t *testing.T) (c *testCluster, leader *Group, progress *snapshotProgress) {
 	const snapshotBytes = 16 * snapshotChunkBytes
-	fakeclock.RunTest(t, func(t *testing.T) {
-		c := startCluster(t, 1, 3, 3, 1, func(config *Config) { config.SnapshotBytesPerSecond = snapshotChunkBytes })
-		c.waitUntilPlaced(nodeA, nodeB, nodeC)
-		c.stopNode(nodeC)
-		c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB)
-		for _, nodeIndex := range []int{nodeA, nodeB} {
-			group, machine := c.findReplica(nodeIndex, 1)
-			machine.mutex.Lock()
-			machine.values = append(make([]uint64, snapshotBytes/8), machine.values...)
-			machine.mutex.Unlock()
-			c.truncateAppliedEntries(group)
-		}
-		c.startNode(nodeC)
-		leader, _ := c.findReplica(c.waitForLeader(1), 1)
-		recipient, machine := c.findReplica(nodeC, 1)
-		var progress *snapshotProgress
-		leader.update(func() { progress = &leader.getPeer(recipient.memberID).snapshotProgress })
-		c.waitUntil("a quarter of the snapshot is sent", func() bool { return progress.sentBytes.Load() >= snapshotBytes/4 })
+	c = startCluster(t, 1, 3, 3, 1, func(config *Config) { config.SnapshotBytesPerSecond = snapshotChunkBytes })
+	c.waitUntilPlaced(nodeA, nodeB, nodeC)
+	c.stopNode(nodeC)
+	c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB)
+	for _, nodeIndex := range []int{nodeA, nodeB} {
+		group, machine := c.findReplica(nodeIndex, 1)
+		machine.mutex.Lock()
+		machine.values = append(make([]uint64, snapshotBytes/8), machine.values...)
+		machine.mutex.Unlock()
+		c.truncateAppliedEntries(group)
+	}
+	c.startNode(nodeC)
+	leader, _ = c.findReplica(c.waitForLeader(1), 1)
+	recipient, _ := c.findReplica(nodeC, 1)
+	leader.update(func() { progress = &leader.getPeer(recipient.memberID).snapshotProgress })
+	c.waitUntil("a quarter of the snapshot is sent", func() bool { return progress.sentBytes.Load() >= snapshotBytes/4 })
+	return c, leader, progress
+}
 
+func TestLeaderFinishesSnapshotBeforeItReturnsLeadership(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		c, _, _ := startSlowSnapshot(t)
+		leaderIndex := c.waitForLeader(1)
+		preferredIndex := nodeA + nodeB - leaderIndex
+		c.setPlacement(preferredIndex, leaderIndex, nodeC)
+		c.waitUntil("the preferred leader leads", func() bool { return c.getStatus(preferredIndex, 1).IsLeader })
+		_, machine := c.findReplica(nodeC, 1)
+		require.NotZero(t, machine.getRestoreCount())
+	})
+}
+
+func TestRecipientNeedsOneSnapshotAlthoughTheLogPassesItsLimitMeanwhile(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		c, leader, progress := startSlowSnapshot(t)
+		recipient, machine := c.findReplica(nodeC, 1)
 		c.appendValues(1, 100, 4<<10)
 		leader.host.compactor.compactLog()
 		require.Zero(t, machine.getRestoreCount(), "the transfer has ended before the writes")

@@ -29,6 +29,9 @@ type Status struct {
 	Health     Health
 	// IsDelayPersistent is that of the node's DelayMeter.
 	IsDelayPersistent bool
+	// IsSendingSnapshot means that a transfer is under way, which the next leader would have to repeat from its start.
+	// The leader then stays unless it cannot serve the group.
+	IsSendingSnapshot bool
 	// Followers are the other voters, in the order of Membership.
 	Followers []Follower
 }
@@ -152,7 +155,7 @@ func (p *Policy) PlanYield(status Status) Action {
 		hasFasterDisk := isDiskStalled && (follower.Health.HasOnlyPenalty || !p.isLate(follower.Health))
 		isLessSlow := isDiskStalled && (status.WriteTicks > p.timing.StalledTicks || follower.AcknowledgementTicks > 0 && status.WriteTicks > slownessRatio*follower.AcknowledgementTicks)
 		isBetter := hasFasterDisk || isLessSlow || !follower.IsLeaving &&
-			(isApplyOverdue && !p.isLate(follower.Health) || p.isHealthier(follower.Health, status.Health, status.IsDelayPersistent))
+			(isApplyOverdue && !p.isLate(follower.Health) || p.isHealthier(follower.Health, status))
 		if isBetter && p.admitTransfer(status, follower, p.timing.RetryTicks) {
 			// Raft would abandon a transfer before a slow follower has synced the whole log.
 			return Action{Successor: follower.ID, IsResignation: isLessSlow && !hasFasterDisk}
@@ -208,7 +211,7 @@ func (p *Policy) PlanReturn(status Status, placedVoters []uint64, isLeaderPlaced
 	if isLeaderPlaced {
 		placedVoters = placedVoters[:1]
 		preferred, isFound := status.findFollower(placedVoters[0])
-		if !isFound || !p.isAsHealthy(preferred.Health, status.Health) || 2*preferred.Health.RoundTrip > p.timing.ConvertToDuration(p.timing.ElectionTicks) {
+		if !isFound || status.IsSendingSnapshot || !p.isAsHealthy(preferred.Health, status.Health) || 2*preferred.Health.RoundTrip > p.timing.ConvertToDuration(p.timing.ElectionTicks) {
 			return Action{}
 		}
 	}

@@ -48,6 +48,7 @@ func TestLeaderYieldsOnlyToVoterThatWouldServeBetter(t *testing.T) {
 	stuckApply := func(s *Status) { s.AppliedIndex-- }
 	stalledDisk := func(s *Status) { s.WriteTicks = defaults.LeaderlessTicks + 1 }
 	unreachableVoter := func(s *Status) { s.Health.UnreachableCount = 1 }
+	sendingSnapshot := func(s *Status) { s.IsSendingSnapshot = true }
 	setFollowerHealth := func(health Health) change {
 		return func(s *Status) { s.Followers[0].Health, s.Followers[1].Health = health, health }
 	}
@@ -65,6 +66,10 @@ func TestLeaderYieldsOnlyToVoterThatWouldServeBetter(t *testing.T) {
 		"no space for bulk writes":       {changes: []change{func(s *Status) { s.Health.Space = diskspace.LevelEdits }}},
 		"no space for edits":             {[]change{func(s *Status) { s.Health.Space = diskspace.LevelUrgent }}, Action{Successor: 2}},
 		"late indexing":                  {[]change{func(s *Status) { s.Health.IndexingLag = 4 * time.Second }}, Action{Successor: 2}},
+		"slow during a snapshot":         {changes: []change{slow, persistent, sendingSnapshot}},
+		"indexing during a snapshot":     {changes: []change{func(s *Status) { s.Health.IndexingLag = 4 * time.Second }, sendingSnapshot}},
+		"no space during a snapshot":     {[]change{func(s *Status) { s.Health.Space = diskspace.LevelUrgent }, sendingSnapshot}, Action{Successor: 2}},
+		"overdue during a snapshot":      {[]change{stuckCommit, sendingSnapshot}, resignation},
 		"a dead voter":                   {changes: []change{unreachableVoter}},
 		"a voter that others hear":       {[]change{unreachableVoter, func(s *Status) { s.Followers[1].Health.HearsCandidate = true }}, Action{Successor: 3}},
 		"a stalled disk":                 {[]change{stalledDisk}, Action{Successor: 2}},
@@ -117,6 +122,13 @@ func TestDelayOfReturnToPreferredLeaderDoubles(t *testing.T) {
 		leader.status.Followers[1].HealthyTicks, leader.status.Followers[1].Health = step.healthyTicks, step.health
 		require.Equal(t, step.isReturned, leader.policy.PlanReturn(leader.status, []uint64{3, 1, 2}, true) == Action{Successor: 3}, "step %d", i)
 	}
+}
+
+func TestOnlyPlacedLeaderFinishesSnapshotBeforeReturn(t *testing.T) {
+	leader := newTestLeader()
+	leader.status.IsSendingSnapshot, leader.status.Followers[0].HealthyTicks = true, defaults.MaxTransferDelayTicks
+	require.Zero(t, leader.policy.PlanReturn(leader.status, []uint64{2, 1, 3}, true))
+	require.Equal(t, Action{Successor: 2}, leader.policy.PlanReturn(leader.status, []uint64{2, 3, 4}, false))
 }
 
 func TestOnlyHandoverRepeatsTransferAtOnce(t *testing.T) {
