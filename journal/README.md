@@ -161,6 +161,7 @@ are those of the commit and machine that an entry describes.
 | [Partition sizes](partition-sizes.md) | How many partitions should an organization have, whatever the order of its load? |
 | [Copies](copies.md) | How does a new or returning replica get its data? |
 | [Expected load](expected-load.md) | Which layout keeps every node near the mean from the first query on? |
+| [Late loads](late-loads.md) | Why did a load fill one copyset's disks while 97 nodes had space? |
 | [Readers](readers.md) | When does a partition get a read-only replica? |
 | [Placement](placement.md) | Which replica moves, and when is it ready? |
 | [Coordination](coordination.md) | What do idle groups, the map and the controller cost with many nodes? |

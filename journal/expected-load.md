@@ -120,7 +120,7 @@ So an organization's partitions may be 2.1 times as large from the fourth on. Th
 With the real disks' space, and a tenth or a fifth of the nodes too late to take a reader, the model still placed all readers, and settled within 187 s. On 18 real processes with scaled sizes and thresholds,
 one partition got six readers at once, and a job under traffic moved nothing and violated no promise. The readers started 14 s after that load had ended, when its measured growth had faded.
 
-**Four partitions have not run on real machines.** The cost of a search in 10 GB is extrapolated, and a paragraph, which sets the p99, takes longer there. `init --split-org` with 8 gives the earlier layout.
+[The first run with four partitions](late-loads.md) changed the limits of readers again. Before it, these doubts stood. The cost of a search in 10 GB is extrapolated, and a paragraph, which sets the p99, takes longer there. `init --split-org` with 8 gives the earlier layout.
 For the other organizations, 80 and 100% of a node's mean in place of 60 saved 0.08 and 0.11 cores in the model. A skewed load then took 238 and 250 s in place of 214, and its peak was 2.1 and 2.4 in place of 1.7.
 
 ## What failed

@@ -218,10 +218,11 @@ func (p *planner) getMeanWeight(node *plannedNode) float64 {
 }
 
 // isUneven requires nodes on opposite sides of the mean weight of the zone of source, so that no replica has to move twice.
-// During a load, a move can last long enough for the replicas that are leaving target to fill its disk.
+// The replicas that are leaving target can fill its disk meanwhile during a load, or if they have half of that weight.
 func (p *planner) isUneven(source, target *plannedNode) bool {
 	l, meanWeight := p.limits, p.getMeanWeight(source)
 	isSourceHeavy := float64(source.weight) > meanWeight || float64(source.weight) == meanWeight && source.weight > l.maxWeight
-	return isSourceHeavy && float64(target.weight+target.leavingWeight*convertToRank(l.isGrowing)) < meanWeight &&
+	countsLeavingWeight := l.isGrowing || float64(2*target.leavingWeight) > meanWeight
+	return isSourceHeavy && float64(target.weight+target.leavingWeight*convertToRank(countsLeavingWeight)) < meanWeight &&
 		(source.weight > l.maxWeight+l.weightMargin || target.weight < l.minWeight-l.weightMargin) && 2*(source.weight-target.weight) > l.maxWeight-l.minWeight
 }

@@ -6,13 +6,13 @@ const (
 	// A search costs as much by itself as searching fixedSearchWeight MiB adds to it.
 	fixedSearchWeight = 6 << 10
 	// A partition gets copysets of readers ahead of the load, at most maxReaderCopysetCount, until it gives each replica at most maxExpectedLoadRatio
-	// times the searches of the mean node. That is under maxLoadRatio, since a copy costs more in a surge. It keeps them down to readerKeepingFactor of that.
+	// times the searches of the mean node. Three replicas with more could not serve it if two were on slow machines. It keeps them down to readerKeepingFactor of that.
 	maxReaderCopysetCount                     = 2
-	maxExpectedLoadRatio, readerKeepingFactor = 1.4, 0.8
+	maxExpectedLoadRatio, readerKeepingFactor = 0.9, 0.8
 	// A reader's node then has at most maxReaderNodePercent of the searches of that partition's replica.
 	maxReaderNodePercent = 140
 	// Those readers add at most maxReaderDataPercent to the data of the cluster.
-	maxReaderDataPercent = 30
+	maxReaderDataPercent = 35
 	// A partition is expected to have at most maxLoadShareFactor times its measured share of the cluster's reads.
 	maxLoadShareFactor = 2
 	// Shares are measured while reads take minTrafficShare of the cores.

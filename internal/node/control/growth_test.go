@@ -57,6 +57,8 @@ type growthModel struct {
 	returnCount               int
 	// isSkewed loads the smallest organizations over twice as fast as the largest.
 	isSkewed bool
+	// The organization of stragglerRank, unless that is 0, gets a fifth of its rate for two thirds of the load, and then all that its nodes take.
+	stragglerRank int
 }
 
 func newGrowthModel(t testing.TB, nodeCount, zoneCount, orgCount int, totalBytes float64) *growthModel {
@@ -180,6 +182,11 @@ func (model *growthModel) loadRound(isSequential bool) (isLoaded bool) {
 				orgSeconds *= 0.45 + 0.55/math.Sqrt(float64(org.rank+1))
 			}
 			offers[i] = min(org.finalBytes*min(1, model.elapsed.Seconds()/orgSeconds)-org.bytes, 1.3*org.finalBytes*seconds/orgSeconds)
+			if org.rank > 0 && org.rank == model.stragglerRank {
+				if offers[i] = min(org.finalBytes-org.bytes, modelSequentialRate*seconds); model.elapsed.Seconds() < loadSeconds*2/3 {
+					offers[i] = org.finalBytes * seconds / loadSeconds / 5
+				}
+			}
 		}
 		if offers[i] > 0 {
 			visitNodes(org, func(id clustermap.NodeID, share float64) { nodeOffers[id] += share * offers[i] })
@@ -369,12 +376,12 @@ func TestDefaultClusterKeepsUpWithABulkLoad(t *testing.T) {
 	require.Less(t, model.returnCount, 10)
 	require.Less(t, figures.heaviestRatio, 1.1)
 	require.Less(t, figures.busiestRatio, 1.25)
-	require.Less(t, figures.busiestRatio*figures.meanCores, 5.4)
+	require.Less(t, figures.busiestRatio*figures.meanCores, 5.0)
 	require.Less(t, figures.partitionsPerQuery, 1.9)
 	require.Less(t, model.getMeanPeerCount(), 3.5)
 	largest := model.decodeMap().FindPartitions(keyspace.GetOrgRange("org-00000"))
 	require.Len(t, largest, 4)
-	require.Equal(t, 24, model.countReaders())
+	require.Equal(t, 4*6+4*3, model.countReaders(), "those of the two largest organizations")
 	for _, partition := range largest {
 		zones := map[uint64]bool{}
 		for _, reader := range partition.Readers {
@@ -382,6 +389,18 @@ func TestDefaultClusterKeepsUpWithABulkLoad(t *testing.T) {
 		}
 		require.Len(t, zones, 3, "zones of the readers of partition %d", partition.ID)
 	}
+}
+
+func TestLateOrganizationSpreadsOutBeforeItFillsACopyset(t *testing.T) {
+	model := newGrowthModel(t, 100, 3, 2200, 338e9)
+	model.stragglerRank, model.lateNodes = 1, map[uint64]bool{}
+	for id := uint64(1); id <= 100; id += 10 {
+		model.lateNodes[id] = true
+	}
+	model.loadCorpus(time.Second, false)
+	require.Less(t, model.loadDuration, 250*time.Second, "one copyset takes over 290 s")
+	require.Less(t, model.peakNodeBytes, 18.5e9, "a disk of 24 GB refuses bulk writes at about 20 GB of text")
+	require.Equal(t, 36, model.countReaders())
 }
 
 func TestNodesOfTheLargestOrganizationTakeTheirShareOfData(t *testing.T) {

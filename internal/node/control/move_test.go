@@ -75,3 +75,19 @@ func TestControlGroupSurvivesAnyZoneWhileItsSizeChanges(t *testing.T) {
 	}
 	runUntilControlSize(3)
 }
+
+func TestLeaderIsReplacedAfterTheOtherCopies(t *testing.T) {
+	model := newPlannerModel(t, 6, 0, Layout{})
+	id, placement := model.m.Partitions[0].Id, model.m.Partitions[0].Placement
+	voters := slices.Clone(placement.NodeIds)
+	targets := slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6}, func(id uint64) bool { return slices.Contains(voters, id) })[:2]
+	placement.Moves = []*pb.ReplicaMove{{SourceNodeId: voters[0], TargetNodeId: targets[0]}, {SourceNodeId: voters[1], TargetNodeId: targets[1]}}
+	for readyCount, expectedVoter := range []uint64{voters[0], voters[0], targets[0]} {
+		observed := model.buildObservation()
+		group := observed.groups[id]
+		group.leaderID, group.readyTargets = voters[0], targets[:readyCount]
+		observed.groups[id] = group
+		planPlacement(model.m, observed)
+		require.Equal(t, expectedVoter, placement.NodeIds[0], "readyCount=%d", readyCount)
+	}
+}

@@ -59,6 +59,7 @@ type groupObservation struct {
 	// placementVersion names the placement that the other fields describe.
 	placementVersion uint64
 	hasLeader        bool
+	leaderID         uint64
 	// voters are the nodes that the leader counts as voters.
 	voters []uint64
 	// isSettled means that the leader's voters are those of the placement.
@@ -229,7 +230,7 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 		leader, previous := leaders[group.ID], o.samples[group.ID]
 		sample := groupSample{commitIndex: leader.GetCommitIndex(), reads: s.sampleReads(group, descriptions, previous.reads, now.Sub(o.sampleTime))}
 		observed := groupObservation{
-			placementVersion: group.PlacementVersion, hasLeader: leader != nil, voters: leader.GetVoters(), groupLoad: groupLoad{readLoad: sample.reads.load},
+			placementVersion: group.PlacementVersion, hasLeader: leader != nil, leaderID: leader.GetLeaderNodeId(), voters: leader.GetVoters(), groupLoad: groupLoad{readLoad: sample.reads.load},
 			isSettled: leader != nil && group.ClassifyReplica(clustermap.NodeID(leader.LeaderNodeId), leader).IsHealthy(),
 		}
 		if sample.reads.measuredDuration < readLoadTimeConstant/2 {

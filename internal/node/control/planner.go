@@ -82,6 +82,7 @@ func (p *planner) planSteps() {
 			p.startQueuedMoves(group)
 		}
 	}
+	p.separateGrowingPartitions()
 	p.balanceReplicas()
 	p.balanceLeaders()
 	p.adjustReaders()
@@ -221,7 +222,7 @@ func (p *planner) advanceMoves() {
 				move.SourceNodeId, move.IsReader = dead.Id, false
 				p.recordChange(group, "redirected a move to replace a node that is down", move.TargetNodeId, dead.Id)
 			}
-			if !slices.Contains(group.readyTargets, move.TargetNodeId) || p.observed.holdsMoves || !move.IsReader && !mayExchange {
+			if !slices.Contains(group.readyTargets, move.TargetNodeId) || p.observed.holdsMoves || !move.IsReader && !mayExchange || p.interruptsCopies(group, move) {
 				continue
 			}
 			if i := slices.Index(group.NodeIds, move.SourceNodeId); i >= 0 {
@@ -235,6 +236,12 @@ func (p *planner) advanceMoves() {
 			p.recordChange(group, "completed a move", move.TargetNodeId, move.SourceNodeId)
 		}
 	}
+}
+
+// interruptsCopies reports whether move replaces the leader while another target may be receiving its snapshot, which would start over.
+func (p *planner) interruptsCopies(group *plannedGroup, move *pb.ReplicaMove) bool {
+	return move.SourceNodeId != 0 && move.SourceNodeId == group.leaderID && !p.isDiskFull(move.SourceNodeId) &&
+		slices.ContainsFunc(group.Moves, func(other *pb.ReplicaMove) bool { return !slices.Contains(group.readyTargets, other.TargetNodeId) })
 }
 
 func (p *planner) measureLoads() {

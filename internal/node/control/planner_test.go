@@ -24,6 +24,7 @@ type plannerModel struct {
 	lastNodeID           uint64
 	downDurations        map[uint64]time.Duration
 	fullNodes, slowNodes map[uint64]bool
+	lateNodes            map[uint64]bool
 	textBytes            map[uint32]uint64
 	largestOrgBytes      map[uint32]uint64
 	readRates            map[uint32]float64
@@ -84,7 +85,7 @@ func (model *plannerModel) buildObservation() *observation {
 		downDuration, isDown := model.downDurations[node.Id]
 		if observed.nodes[node.Id] = (nodeObservation{downDuration: downDuration}); !isDown {
 			observed.nodes[node.Id] = nodeObservation{
-				isUp: true, isSlow: model.slowNodes[node.Id], isLate: model.slowNodes[node.Id], coreCount: model.coreCount, freeBytes: map[bool]uint64{false: model.freeBytes}[model.fullNodes[node.Id]], isDiskFull: model.fullNodes[node.Id],
+				isUp: true, isSlow: model.slowNodes[node.Id], isLate: model.slowNodes[node.Id] || model.lateNodes[node.Id], coreCount: model.coreCount, freeBytes: map[bool]uint64{false: model.freeBytes}[model.fullNodes[node.Id]], isDiskFull: model.fullNodes[node.Id],
 			}
 		}
 	}

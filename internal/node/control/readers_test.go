@@ -87,7 +87,7 @@ func TestReadersFollowTheExpectedAndThenTheMeasuredLoad(t *testing.T) {
 	for _, meanLoad := range []float64{0.1, 1, 2, 4, 0.1} {
 		require.Less(t, model.applySearchLoad(loads, meanLoad), 1.5, "meanLoad=%g", meanLoad)
 		require.Zero(t, model.moveCount, "the expected load moves nothing: meanLoad=%g", meanLoad)
-		require.Equal(t, 24, model.countReaders())
+		require.Equal(t, 36, model.countReaders())
 	}
 
 	// Nobody searches the largest organization, and a small one has its load.
@@ -97,7 +97,10 @@ func TestReadersFollowTheExpectedAndThenTheMeasuredLoad(t *testing.T) {
 		loads[small], loads[uint32(partition.ID)] = loads[small]+loads[uint32(partition.ID)]/4, 0
 	}
 	model.applySearchLoad(loads, 0.1)
-	require.Zero(t, model.countReaders())
+	for _, partition := range model.decodeMap().FindPartitions(keyspace.GetOrgRange("org-00000")) {
+		require.Empty(t, partition.Readers)
+	}
+	require.Equal(t, 12, model.countReaders(), "those of the second largest organization")
 	require.Less(t, model.applySearchLoad(loads, 2), 2.0)
 	require.NotEmpty(t, model.decodeMap().GetGroup(keyspace.PartitionID(small)).Readers)
 }
@@ -231,8 +234,8 @@ func TestBusyClusterMovesLittleAndNothingInABuild(t *testing.T) {
 	model.m.Configuration.Generations = append(model.m.Configuration.Generations, &pb.Generation{Id: 2, Name: "g2", Scheme: model.m.Configuration.Generations[0].Scheme})
 	model.m.Configuration.LastGenerationId = 2
 	model.applySearchLoad(loads, 3)
-	require.Greater(t, model.countReaders(), 24)
-	require.Equal(t, model.countReaders()-24, model.moveCount, "only readers are copied in a build")
+	require.Greater(t, model.countReaders(), 36)
+	require.Equal(t, model.countReaders()-36, model.moveCount, "only readers are copied in a build")
 
 	model.m.Configuration.Generations[1].Ready, model.moveCount = true, 0
 	for model.runRound() {

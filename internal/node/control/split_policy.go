@@ -83,7 +83,7 @@ func (c *controller) runSplits(ctx context.Context) {
 func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitPartitionRequest) {
 	limits := s.clusterMap.Encoded.SplitLimits
 	p.recordLoads(s, now, float64(cmp.Or(limits.GetRequestsPerSecond(), defaultSplitRequestsPerSecond)))
-	meanBytes, growthFactors := s.computeMeanSplitBytes(), p.findFastPartitions(s.clusterMap)
+	meanBytes, growthFactors, clusterGrowth := s.computeMeanSplitBytes(), p.findFastPartitions(s.clusterMap), p.sumGrowth()
 	splitDocumentCounts := map[clustermap.NodeID]uint64{}
 	isNodeOccupied := func(node clustermap.Node) bool { return splitDocumentCounts[node.ID] >= maxRoundDocumentCount }
 	for _, partition := range s.clusterMap.Partitions {
@@ -101,6 +101,9 @@ func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitP
 				shareBytes := min(meanBytes*orgSharePercent/100, fixedSearchWeight<<20)
 				if orgBytes > minOrgSplitBytes {
 					shareBytes = shareBytes * largeOrgPercent / 100
+				} else {
+					// A partition that slow nodes have held back grows faster than the mean once the rest is loaded.
+					shareBytes = uint64(float64(shareBytes) * min(1, clusterGrowth.getGrowthFactor()/load.growth.getGrowthFactor()))
 				}
 				// meanBytes grows with the partition, so the expected growth counts only toward orgBytes.
 				orgBytes = uint64(float64(orgBytes) / cmp.Or(growthFactors[partition.ID], 1))
@@ -122,14 +125,18 @@ func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitP
 	return requests
 }
 
+func (p splitPolicy) sumGrowth() (total growthMeter) {
+	for _, load := range p {
+		total.byteCount, total.growthBytes = total.byteCount+load.growth.byteCount, total.growthBytes+load.growth.growthBytes
+	}
+	return total
+}
+
 // findFastPartitions returns the expected growth of each partition that would take over half of a node's share of a load. An organization
 // there is cut early, while little has to move. Only the growth of the other partitions suggests that such a load goes on, so
 // organizations that arrive one after another are cut by their present size.
 func (p splitPolicy) findFastPartitions(m *clustermap.Map) map[keyspace.PartitionID]float64 {
-	var totalGrowthBytes uint64
-	for _, load := range p {
-		totalGrowthBytes += load.growth.growthBytes
-	}
+	totalGrowthBytes := p.sumGrowth().growthBytes
 	minGrowthBytes := max(minSplitBytes, totalGrowthBytes*uint64(m.Encoded.ReplicaCount)/uint64(len(m.Nodes))/2)
 	factors, others := map[keyspace.PartitionID]float64{}, growthMeter{}
 	for id, load := range p {
@@ -210,7 +217,8 @@ func (p splitPolicy) recordLoads(s *survey, now time.Time, maxRequestRate float6
 			// The difference is negative after a restart.
 			isBusy = isBusy || float64(counts[partition.ID][nodeID])-float64(previous) > maxRequestRate*now.Sub(load.surveyTime).Seconds()
 		}
-		if load.requestCounts, load.surveyTime = counts[partition.ID], now; !isBusy {
+		// The requests of a bulk load end with it, so the limits of size apply to them.
+		if load.requestCounts, load.surveyTime = counts[partition.ID], now; !isBusy || load.growth.growthBytes >= minSplitBytes {
 			load.idleTime = now
 		}
 	}

@@ -60,6 +60,7 @@ func TestSplitPolicy(t *testing.T) {
 	const busyRate, never = defaultSplitRequestsPerSecond + 1, -1
 	for name, test := range map[string]struct {
 		documentCount, textBytes, payloadBytes uint64
+		growthBytesPerSecond                   uint64
 		getRate                                func(second int) uint64
 		isBuilding                             bool
 		expectedSecond                         int
@@ -71,6 +72,7 @@ func TestSplitPolicy(t *testing.T) {
 		"a few huge documents": {documentCount: 2, textBytes: minSplitBytes + 1, expectedSecond: never},
 		"a running build":      {documentCount: manyDocumentCount, isBuilding: true, expectedSecond: never},
 		"sustained load":       {documentCount: 1000, getRate: func(int) uint64 { return busyRate }, expectedSecond: 30},
+		"a bulk load":          {documentCount: 1000, growthBytesPerSecond: minSplitBytes / 50, getRate: func(int) uint64 { return busyRate }, expectedSecond: 50},
 		"bursts":               {documentCount: 1000, getRate: func(second int) uint64 { return uint64(second%20) * busyRate }, expectedSecond: never},
 	} {
 		current := buildSinglePartitionMap(t)
@@ -82,11 +84,11 @@ func TestSplitPolicy(t *testing.T) {
 		s := &survey{clustermap.NewSurvey(map[clustermap.NodeID]*pb.GetStatusResponse{1: {Replicas: []*pb.ReplicaStatus{replica}}}), current}
 		policy, start, splitSecond := splitPolicy{}, time.Now(), never
 		for second := 0; second < 100 && splitSecond == never; second++ {
-			if test.getRate != nil {
+			if replica.TextBytes += test.growthBytesPerSecond; test.getRate != nil {
 				replica.RequestCount += test.getRate(second)
 			}
 			for _, request := range policy.planSplits(s, start.Add(time.Duration(second)*time.Second)) {
-				if splitSecond = second; request.ByLoad != (test.getRate != nil) {
+				if splitSecond = second; request.ByLoad != (test.getRate != nil && test.growthBytesPerSecond == 0) {
 					t.Errorf("%s: by_load is %t", name, request.ByLoad)
 				}
 			}
