@@ -63,6 +63,7 @@ are those of the commit and machine that an entry describes.
 | [Extended segments](extended-segments.md) | What do an order by audience, chunk lists and a phrase filter gain and cost? |
 | [Large organizations](large-organizations.md) | Stored chunk lists, derived ones, or a ranked index? |
 | [Short queries](short-queries.md) | What do words, phrases, totals and facets cost, and how far is that from the limit? |
+| [Hot partitions](hot-partitions.md) | What do derived impact maps, larger segments and further cores gain, and when can a node afford them? |
 | [Pasted paragraphs](long-queries.md) | How is a query of many terms exact and cheap from its first run? |
 | [Pasted text](pasted-text.md) | How does a pasted ticket find itself? |
 | [Query expansion](query-expansion.md) | Where are synonyms stored, and how do partitions agree on a query? |

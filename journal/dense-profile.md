@@ -53,7 +53,7 @@ The cost is one segment on the heap for each running pass. A wholly cached segme
 ## What the format needs
 
 A search's reads are about its terms times its segments. A generation here has about 115 files of over 1 MB, with a median of 3.5 MB and a maximum of 21, and a term costs a dictionary block and the start of
-its postings in each segment. Overlapping those reads, which is done already, hides their latency but not their number. These are proposals, and none is measured:
+its postings in each segment. Overlapping those reads, which is done already, hides their latency but not their number. These are proposals, and none is measured. Only [larger segments](hot-partitions.md) have been built since:
 
 1. **One dictionary for an organization's partition,** written when its scan ends, which maps a term to the segments that have it and to its offset in each. That is one read in place of one for each segment, and none for a segment without the term.
    Later segments keep their own dictionaries until a merge. It must name its segments by content, so that it survives a copy, a split and the merge of one of them, and it must be derivable, so that losing it costs only time.

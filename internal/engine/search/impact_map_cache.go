@@ -11,7 +11,7 @@ import (
 
 const (
 	// A segment gets impact maps once searches would have read scansPerDerivation whole ones. About 250 paragraphs do that, and
-	// lose half as much time as the derivation takes.
+	// lose about a third as much time as the derivation takes.
 	scansPerDerivation = 1024
 	// A segment with fewer positions is soon merged, or has short lists.
 	minMappedPositions = 1 << 18

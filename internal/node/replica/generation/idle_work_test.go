@@ -6,9 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
@@ -16,6 +18,8 @@ func TestOnlyAnIdleMachineConsolidatesALargeIndexAndDerivesItsMaps(t *testing.T)
 	const segmentCount = 13
 	f := newFixture(t)
 	f.stopMaintenance()
+	// This filesystem reports no usage, so the test does not depend on the free space.
+	f.indexer.Pressure = pressure.New(vfs.NewMem(), "")
 	f.reopenGeneration(false)
 	f.waitUntilBuilt()
 	body := strings.Repeat("first second third fourth ", 300)
@@ -48,6 +52,9 @@ func TestOnlyAnIdleMachineConsolidatesALargeIndexAndDerivesItsMaps(t *testing.T)
 	runMaintenances(minIdleIntervals, true)
 	f.index.SetSettings(newSettings(false))
 	runMaintenances(minIdleIntervals-1, true)
+	f.indexer.listings.listings = []*pinnedListing{{index: f.index}}
+	runMaintenances(minIdleIntervals, true)
+	f.indexer.listings.listings = nil
 	require.Equal(t, segmentCount, countSegments())
 	require.False(t, o.published.Load().index.HasImpactMaps())
 

@@ -40,6 +40,13 @@ func (p *pinnedListings) addListing(ix *Index, files *fileVersion, entries []seg
 	})
 }
 
+// hasListing reports whether a peer may be fetching the segments of ix.
+func (p *pinnedListings) hasListing(ix *Index) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.ContainsFunc(p.listings, func(listing *pinnedListing) bool { return listing.index == ix })
+}
+
 // findSegments returns those of ids that a listing of ix has, and the pins that the caller must release.
 func (p *pinnedListings) findSegments(ix *Index, ids []segmentID) (found map[segmentID]*segment.Segment, pins []*fileVersion) {
 	p.mutex.Lock()
