@@ -54,3 +54,7 @@ One run at fd18165e, with seed 4145095828 and default settings, for 235 core-hou
 - The first 10 s refused 7,000 edits, and a quarter of the largest organization's answers were then stale. One edit took 5.6 s to become visible.
 
 I suspected that machines with consecutive numbers share a host, which would have made the benchmark's zones wrong. Their stolen time is uncorrelated in three runs (−0.17 to −0.05).
+
+## A third question
+
+Does the load finish with [the corrections for a late organization](late-loads.md), and does the full load hold once the second largest organization has readers too?
