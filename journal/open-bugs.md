@@ -5,7 +5,7 @@ Ranks: 1 loses data or leaks; 2 is a wrong answer, a false report or an outage f
 
 | Group | Rank 1 | 2 | 3 | 4 | All |
 | --- | --- | --- | --- | --- | --- |
-| Tried and failed | 3 | 7 | 4 | 2 | 16 |
+| Tried and failed | 3 | 7 | 4 | 3 | 17 |
 | Unfixable, or outside the fault model | 7 | 2 | 4 | 5 | 18 |
 | Not reached | 4 | 6 | 10 | 19 | 39 |
 
@@ -27,6 +27,7 @@ Code was written for each, and the bug still shows.
 | 3 | [`memory_grows_with_core_count`](bugs/memory_grows_with_core_count.md) | The only setting that met the bound took five times the collections. |
 | 3 | [`slow_links_fail_readiness_check`](bugs/slow_links_fail_readiness_check.md) | A longer wait broke the bound of 5 s. Its row also has [`slow_reads_outlast_token_lease`](bugs/slow_reads_outlast_token_lease.md), which was not reached. |
 | 4 | [`late_clock_repeats_generation_id`](bugs/late_clock_repeats_generation_id.md) | A wider range of IDs broke cursors after a recovery. |
+| 4 | [`split_pauses_revocations`](bugs/split_pauses_revocations.md) | The pause fell from 500 ms to between 6 and 37, and 2 runs of 12 still miss the limit. |
 | 4 | [`upgraded_replicas_stay_outside_copysets`](bugs/upgraded_replicas_stay_outside_copysets.md) | [Four kinds of exchange missed the goal, or copied too much](copyset-exchanges.md). |
 
 ## Unfixable, or outside the fault model
