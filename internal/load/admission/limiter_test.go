@@ -157,6 +157,26 @@ func TestRefusalsFurtherDownLimitOnlyTheirOrgUntilItIsServed(t *testing.T) {
 	})
 }
 
+func TestRefusalsFurtherDownLeaveOrdinaryConcurrencyUnlessTheOrgFloods(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		l := NewLimiter(Config{Capacity: Usage{RequestCount: 1024}, MinRequestCount: 192})
+		refuseRequests := func(tickets []*Ticket) {
+			for _, ticket := range tickets {
+				ticket.ReportRefusal()
+				ticket.Release()
+			}
+		}
+		refuseRequests(acquireTickets(t, l, "acme", 4, 0)[1:])
+		tickets := acquireTickets(t, l, "acme", 31, 0)
+		for range minFloodLead {
+			expectRefusal(t, l, "acme", 0)
+		}
+		refuseRequests(tickets)
+		acquireTickets(t, l, "acme", minOrgRequestLimit-1, 0)
+		expectRefusal(t, l, "acme", 0)
+	})
+}
+
 func TestSlowRequestsLowerTheLimitUnlessTheyFailed(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		l := NewLimiter(Config{Capacity: Usage{RequestCount: 16}, MinRequestCount: 4})

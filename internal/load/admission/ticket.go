@@ -103,7 +103,7 @@ func (t *Ticket) Release() {
 	}
 	l.adaptRequestLimit(t)
 	if t.isRefused && !t.isIgnored {
-		org.requestLimit = max(orgDecreaseFactor*min(org.requestLimit, float64(org.used.RequestCount)), minOrgRequestLimit)
+		org.requestLimit = max(orgDecreaseFactor*min(org.requestLimit, float64(org.used.RequestCount)), l.getMinOrgRequestLimit(org))
 	} else {
 		org.requestLimit += orgIncreaseStep
 	}

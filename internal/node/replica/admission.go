@@ -38,6 +38,9 @@ const (
 	maxRecordPacingInterval  = 100 * time.Millisecond
 	// Edits that cost up to ordinaryEditBytesPerCore in each interval of applyState take a few percent of a node, whatever its latency.
 	ordinaryEditBytesPerCore = 128 << 10
+	// The arriving edits are a flood once their cost has exceeded floodBytesPerCore in each interval by floodBurstIntervals times that.
+	floodBytesPerCore   = 2 * ordinaryEditBytesPerCore
+	floodBurstIntervals = 10
 	// maxQueuedBytes bounds the cost of the waiting records of each limiter.
 	maxQueuedBytes = 256 << 20
 )
@@ -47,6 +50,9 @@ const (
 type requestLimiter struct {
 	edits, permissions                 *admission.Limiter
 	bulk, largeEdits, largePermissions *admission.Limiter
+	// overflowEdits admits the small edits that edits has refused, except in a flood. A stalled machine fills edits at any rate. A
+	// refusal would not shorten that stall, and the ACL of a refused put makes its readers' answers stale until the retry.
+	overflowEdits *admission.Limiter
 	// aclLookups bounds the cores that compare the ACLs of refused puts.
 	aclLookups *admission.Limiter
 	pressure   *pressure.Controller
@@ -54,6 +60,8 @@ type requestLimiter struct {
 	// editBytes is the cost of the small edits that were admitted since the last applyState. Only that method uses editShare.
 	editBytes atomic.Int64
 	editShare int64
+	// excessBytes is the cost of the small edits that have arrived, less floodBytesPerCore for each core and interval since.
+	excessBytes atomic.Int64
 }
 
 func newRequestLimiter(controller *pressure.Controller) *requestLimiter {
@@ -70,6 +78,7 @@ func newRequestLimiter(controller *pressure.Controller) *requestLimiter {
 	l.aclLookups = newWriteLimiter("ACLs of refused puts", admission.Usage{RequestCount: max(2, coreCount/2), ByteCount: maxQueuedBytes}, maxLargeRecordWait)
 	capacity := admission.Usage{RequestCount: 32 * coreCount, ByteCount: 32 * coreCount * largeRecordBytes}
 	l.edits = newWriteLimiter("edits", capacity, maxEditWait, l.permissions, l.largePermissions)
+	l.overflowEdits = newWriteLimiter("edits", admission.Usage{RequestCount: 256 * coreCount, ByteCount: capacity.ByteCount}, 0, l.permissions, l.largePermissions)
 	l.largeEdits = newWriteLimiter("large edits", capacity, maxLargeRecordWait, l.permissions, l.largePermissions)
 	l.bulk = newWriteLimiter("bulk writes", capacity, maxLargeRecordWait, l.edits, l.permissions, l.largePermissions)
 	return l
@@ -101,6 +110,25 @@ func (l *requestLimiter) applyState(state pressure.State) {
 	}
 	l.editShare = min(max(l.editShare, int64(state.WindowBytes)/largeRecordBytes, 4*l.coreCount), 24*l.coreCount)
 	l.edits.SetOrgRequestCount(l.editShare)
+	// The upper bound ends a flood floodBurstIntervals after its last edit.
+	excessBytes := l.excessBytes.Swap(0) - floodBytesPerCore*l.coreCount
+	l.excessBytes.Add(min(max(excessBytes, 0), 2*l.getFloodBurstBytes()))
+}
+
+func (l *requestLimiter) getFloodBurstBytes() int64 {
+	return floodBurstIntervals * floodBytesPerCore * l.coreCount
+}
+
+// admitSmallEdit is admitRecord for changelog.ClassEdit and a cost of at most largeRecordBytes.
+func (l *requestLimiter) admitSmallEdit(ctx context.Context, org string, cost, aclBytes int64) (release func(), err error) {
+	l.excessBytes.Add(cost)
+	ticket, err := l.edits.AcquireWithWork(ctx, org, cost, aclBytes)
+	if err == nil {
+		l.editBytes.Add(cost)
+	} else if ctx.Err() == nil && l.excessBytes.Load() <= l.getFloodBurstBytes() {
+		ticket, err = l.overflowEdits.AcquireWithWork(ctx, org, cost, aclBytes)
+	}
+	return ticket.Release, err
 }
 
 // estimateCost returns the work of a record, in bytes of text.
@@ -141,7 +169,7 @@ func classifyRecord(request *pb.WriteRequest) changelog.Class {
 }
 
 // admitWrite is the only admission of operations before the log, and admits all on a follower, whose proposal names its leader.
-// The caller calls release after its proposal. A small edit passes only the check of the lag and one limiter.
+// The caller calls release after its proposal. A small edit passes only the check of the lag and admitSmallEdit.
 func (s *writeService) admitWrite(ctx context.Context, r *replica, group *changelog.Group, operations []*pb.Operation, class changelog.Class, aclBytes int64) (release func(), _ error) {
 	if !changelog.IsLeader(group) {
 		return func() {}, nil
@@ -176,7 +204,7 @@ func (s *writeService) admitWrite(ctx context.Context, r *replica, group *change
 // admitRecord admits a record whose cost is estimateCost plus aclBytes, or fails with Overloaded. The record
 // counts for the organization of its first operation.
 func (l *requestLimiter) admitRecord(ctx context.Context, operations []*pb.Operation, class changelog.Class, cost, aclBytes int64) (release func(), err error) {
-	limiter, isLarge := l.edits, cost > largeRecordBytes
+	limiter, isLarge := l.largeEdits, cost > largeRecordBytes
 	switch {
 	case len(operations) == 0:
 		return func() {}, nil
@@ -187,13 +215,11 @@ func (l *requestLimiter) admitRecord(ctx context.Context, operations []*pb.Opera
 		}
 	case class == changelog.ClassBulk:
 		limiter = l.bulk
-	case isLarge:
-		limiter = l.largeEdits
+	case !isLarge:
+		return l.admitSmallEdit(ctx, operations[0].Org, cost, aclBytes)
 	}
 	ticket, err := limiter.AcquireWithWork(ctx, operations[0].Org, cost, aclBytes)
-	if err == nil && limiter == l.edits {
-		l.editBytes.Add(cost)
-	} else if err == nil && limiter == l.bulk {
+	if err == nil && limiter == l.bulk {
 		l.pressure.PaceBulkWork(ctx, cost, maxTextPacingDelay)
 	} else if err == nil && limiter == l.largePermissions {
 		l.pressure.PaceBulkWork(ctx, cost, maxPermissionPacingDelay)

@@ -55,34 +55,52 @@ func TestSmallestWindowLimitsNoBatchOfPermissionChanges(t *testing.T) {
 	})
 }
 
+// sendEdits offers editsPerCore edits a second for 5 s, each of which holds its ticket for latency.
+func sendEdits(t *testing.T, l *requestLimiter, editsPerCore int64, latency time.Duration) (admittedCount, refusedCount int64) {
+	var writers sync.WaitGroup
+	for start, stateTime := time.Now(), time.Now(); time.Since(start) < 5*time.Second; time.Sleep(time.Second / time.Duration(editsPerCore*l.coreCount)) {
+		if !time.Now().Before(stateTime) {
+			l.applyState(pressure.State{WindowBytes: 1})
+			stateTime = stateTime.Add(100 * time.Millisecond)
+		}
+		writers.Go(func() {
+			release, err := l.admitRecord(t.Context(), []*pb.Operation{{Org: "acme"}}, changelog.ClassEdit, operationCostBytes+9<<10, 0)
+			if err != nil {
+				atomic.AddInt64(&refusedCount, 1)
+				return
+			}
+			atomic.AddInt64(&admittedCount, 1)
+			time.Sleep(latency)
+			release()
+		})
+	}
+	writers.Wait()
+	return admittedCount, refusedCount
+}
+
 func TestSlowLogRefusesAFloodOfEditsButNoOrdinaryRate(t *testing.T) {
-	const latency, duration = 180 * time.Millisecond, 5 * time.Second
 	for editsPerCore, isFlood := range map[int64]bool{70: false, 1000: true} {
 		fakeclock.RunTest(t, func(t *testing.T) {
 			l := newRequestLimiter(pressure.New(vfs.Default, t.TempDir()))
-			var admittedCount, refusedCount atomic.Int64
-			var writers sync.WaitGroup
-			for start, stateTime := time.Now(), time.Now(); time.Since(start) < duration; time.Sleep(time.Second / time.Duration(editsPerCore*l.coreCount)) {
-				if !time.Now().Before(stateTime) {
-					l.applyState(pressure.State{WindowBytes: 1})
-					stateTime = stateTime.Add(100 * time.Millisecond)
-				}
-				writers.Go(func() {
-					release, err := l.admitRecord(t.Context(), []*pb.Operation{{Org: "acme"}}, changelog.ClassEdit, operationCostBytes+9<<10, 0)
-					if err != nil {
-						refusedCount.Add(1)
-						return
-					}
-					admittedCount.Add(1)
-					time.Sleep(latency)
-					release()
-				})
-			}
-			writers.Wait()
-			require.Equal(t, isFlood, refusedCount.Load() > 0, "refusedCount=%d", refusedCount.Load())
-			require.Less(t, admittedCount.Load(), 5*140*l.coreCount)
+			admittedCount, refusedCount := sendEdits(t, l, editsPerCore, 180*time.Millisecond)
+			require.Equal(t, isFlood, refusedCount > 0, "refusedCount=%d", refusedCount)
+			require.Less(t, admittedCount, 5*140*l.coreCount)
 		})
 	}
+}
+
+func TestStalledLogRefusesEditsOnlyBeyondTheOverflow(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		l := newRequestLimiter(pressure.New(vfs.Default, t.TempDir()))
+		_, refusedCount := sendEdits(t, l, 1000, time.Millisecond)
+		require.Zero(t, refusedCount)
+		_, refusedCount = sendEdits(t, l, 10, time.Millisecond)
+		require.Zero(t, refusedCount)
+		_, refusedCount = sendEdits(t, l, 120, 1500*time.Millisecond)
+		require.Zero(t, refusedCount, "an earlier flood must not disable the overflow")
+		admittedCount, _ := sendEdits(t, l, 120, time.Minute)
+		require.LessOrEqual(t, admittedCount, (24+192)*l.coreCount)
+	})
 }
 
 func TestSearchesPaceOnlyBulkRecordsAndOnlyForAWhile(t *testing.T) {
