@@ -42,3 +42,15 @@ A search now asks the kernel, with `RWF_NOWAIT`, which of its texts are missing.
 Ten uncached texts took 0.30 ms in place of 0.98 (`BenchmarkColdPage`, one run). The gain for a whole node was not measured.
 
 The text collector's scans took 0.15 cores during a wave of moves. They now sleep while requests wait, unless an erasure or a full disk waits for them. Pebble's compactions, at 0.14 cores, already pause after delayed searches, and are unchanged.
+
+## The first seconds at fd18165e
+
+The p99 of the first five seconds was 1,869, 550, 458, 466 and 380 ms, and 150 to 600 later. So only the first second was cold. These findings come from the routers' logs of slow searches, and none has a fix yet.
+
+| Time | Where the slow searches waited |
+| --- | --- |
+| The first 0.3 s | 50 to 150 ms until a node had the request, in all organizations. The cluster had idled for 170 s, and links close after 120, so handshakes are the inferred cause. Routers had no guesses, so split organizations took two rounds, and hedges added half as many calls again. |
+| Until 2 s | In the slots and barriers of one partition of the largest organization, with six replicas, of which one lost 4 cores to its host. Another still spent 6 s a second in searches afterwards, so the backlog of the first 0.3 s drained slowly. |
+| Later | On the three voters of one partition without readers, throughout the run |
+
+The mean machine's 2.5 idle cores were elsewhere: those nodes had one or less. Nodes waited only 0.1 cores for their disks.

@@ -38,3 +38,28 @@ The share now doubles in each 100 ms in which edits wait although their cost is 
 Its minimum is 192 edits on 8 cores, which the full load reaches only at a latency of 0.8 s.
 
 So an edit still meets seven throttles. Two apply only to texts of over 128 KiB, and the refusal and the delayed acknowledgment for lag begin at 4 and 0.5 s, which the loop above had caused.
+
+## Refusals behind a stalled log
+
+At the full load on 100 machines (fd18165e), 15,000 edits and 6,700 queries were refused, and 123,000 answers were stale. The causes are inferred from the nodes' counters and the routers' logs of slow searches.
+
+**Nodes refused edits at an ordinary rate.** Two voters of one partition of the largest organization (node93 to 95) lost 3 to 5 cores to their hosts. That lengthened each commit, and 192 concurrent edits then carry
+less than the partition's roughly 700 a second from a latency of 0.3 s. The other refusals were mostly on the saturated voters of the second largest organization. The report has no counts for further organizations, which keep a quarter of a node's limit.
+
+**Routers doubled the refusals.** One refusal by a node cut the organization's limit on that router to 0.9 times its running requests, as far as 2, for all of its partitions. Each answer restored 0.1.
+The largest organization needs about 4 searches and 2 edits on each router while all is well. Routers refused 7,800 edits against the nodes' 7,000, and 5,400 queries against 1,350.
+The wait for a batch played no part: the common limit of edits falls only at 150 ms, and never below 192, against about 15 in flight.
+
+**Stale answers followed the refusals.** Each of the five bursts of refusals on node93 to 95 came with 5,000 or more stale answers a second, for 1 to 7 s. The largest organization's slow searches almost never waited for an index.
+A refused put with a new ACL [hides its document](awaited-text.md) until the retry. If everybody may read it, that one document makes 7,300 answers a second stale.
+The mark cannot depend on the query: the new text is unknown, and the old one must not show. So the fix is to refuse less.
+
+| Change | Gain by itself, in tests on a fake clock | Cost |
+| --- | --- | --- |
+| A small edit whose wait has timed out enters a second limiter of 256 a core, unless edits arrive at over 2.5 MiB a second for each core. | 120 edits a second for each core at a latency of 1.5 s: 2,017 refusals before, and none after | After a stall, a revocation can be behind up to 4 MiB more for each core. |
+| Refusals by nodes leave an organization 4 requests for each core of a router, until that router sees it flood. | 32 requests after three refusals, in place of 2 | Several floods at once keep those too, within the common limit. |
+
+Raising the first limiter's share was rejected on paper. It follows the *admitted* rate, so each rise admits the backlog, looks like a flood, and is undone.
+Neither change has been measured at full size. Two alternating pairs of `bench overload --scenarios edits,queries` on four shared cores were too noisy to show a cost: the revocation p99 under edits was 8.0 and 0.9 s before, and 1.4 and 1.9 s after.
+
+One edit seemed to take 5.6 s to become visible, during such a burst. The probe counts any stale answer without its document as a delay, so a document that a later, refused put had hidden would explain it. That was not verified.
