@@ -37,7 +37,9 @@ var ErrFull = apierror.New(apierror.Overloaded, "the index cache is full of bloc
 // Cache bounds the resident blocks of its files. It is safe for concurrent use.
 type Cache struct {
 	// Reserve gives up a page for each that Preload takes. The limit does not count it.
-	Reserve    PageReserve
+	Reserve PageReserve
+	// PaceCopy precedes each read of WritePart from a file. It may be replaced until the first file is opened.
+	PaceCopy   func(byteCount int)
 	blockShift uint
 
 	limitBytes, residentBytes  atomic.Int64
@@ -57,7 +59,7 @@ func New() *Cache { return NewWithBlockSize(os.Getpagesize()) }
 // NewWithBlockSize is New for tests of readers. blockSize is a power of 2. Below the page size, absent blocks hold random
 // bytes, so with blockSize=1 a reader gets a wrong value for any byte that it has not required.
 func NewWithBlockSize(blockSize int) *Cache {
-	c := &Cache{blockShift: uint(bits.TrailingZeros(uint(blockSize)))}
+	c := &Cache{PaceCopy: func(int) {}, blockShift: uint(bits.TrailingZeros(uint(blockSize)))}
 	c.limitBytes.Store(math.MaxInt64)
 	return c
 }

@@ -150,6 +150,14 @@ func TestEvictionKeepsBlocksInUse(t *testing.T) {
 	require.EqualValues(t, 1+(len(f.expected)-hotBytes)/pageSize, cache.GetMissCount())
 }
 
+func TestCopyIsPacedUnlessItsBlocksAreResident(t *testing.T) {
+	cache, pacedBytes := New(), 0
+	cache.PaceCopy = func(byteCount int) { pacedBytes += byteCount }
+	f := createFile(t, cache, 3*maxReadBytes)
+	require.NoError(t, errors.Join(f.readRange(0, maxReadBytes), f.WritePart(new(bytes.Buffer), f.GetContent())))
+	require.Equal(t, 2*maxReadBytes, pacedBytes)
+}
+
 func TestPreloadEvictsNothing(t *testing.T) {
 	cache := New()
 	cache.SetLimit(8 << 20)

@@ -185,6 +185,7 @@ func (f *File) WritePart(output io.Writer, part []byte) (err error) {
 		if part = part[len(piece):]; f.copyIfResident(buffer[:], piece) {
 			err = write(0, buffer[:len(piece)])
 		} else {
+			f.cache.PaceCopy(len(piece))
 			err = f.readFromDisk(piece, write)
 		}
 	}
