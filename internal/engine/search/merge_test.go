@@ -152,22 +152,16 @@ func TestConsolidationsNeedSimilarSegmentsAndLookupsOrALargeIndex(t *testing.T) 
 	for expectedInputCount, documentCounts := range map[int][]int{3: {1, 500, 500, 500}, 0: {100, 100, 1000}} {
 		index, byteCount := buildSegments(documentCounts...)
 		index.maxMergeBytes = 2 * byteCount
-		require.Nil(t, index.PlanConsolidation(false))
-		require.Nil(t, index.PlanConsolidation(true))
-		index.lookups.count.Add(uint64(byteCount/pagingBytesPerLookup + 1))
-		require.Nil(t, index.PlanConsolidation(false))
-		pagingMerge := cmp.Or(index.PlanConsolidation(true), &Merge{})
-		require.Len(t, pagingMerge.inputs, expectedInputCount)
-		index.FinishMerge(pagingMerge)
+		require.Nil(t, index.PlanConsolidation())
 		index.lookups.count.Add(uint64(byteCount / consolidatedBytesPerLookup))
 		require.Nil(t, index.PlanMerge())
-		require.Len(t, cmp.Or(index.PlanConsolidation(false), &Merge{}).inputs, expectedInputCount)
+		require.Len(t, cmp.Or(index.PlanConsolidation(), &Merge{}).inputs, expectedInputCount)
 	}
 
 	index, byteCount := buildSegments(slices.Repeat([]int{100}, 24)...)
 	index.maxMergeBytes = byteCount / 5
 	writtenBytes := 0
-	for merge := index.PlanConsolidation(false); merge != nil; merge = index.PlanConsolidation(false) {
+	for merge := index.PlanConsolidation(); merge != nil; merge = index.PlanConsolidation() {
 		require.NoError(t, merge.Run())
 		index.FinishMerge(merge)
 		writtenBytes += merge.GetInputBytes()

@@ -55,7 +55,7 @@ func (x *Indexer) startIdleWork(indexes []*Index, endsLoads bool) {
 			return
 		}
 		o.mutex.Lock()
-		merge, isLarge := o.index.PlanConsolidation(x.Pressure.IsPaging()), o.index.IsLarge()
+		merge, isLarge := o.index.PlanConsolidation(), o.index.IsLarge()
 		if merge != nil {
 			o.index.FinishMerge(merge)
 		}
@@ -74,7 +74,7 @@ func (o *orgIndex) consolidateSegments() {
 	for ix := o.owner; ix.indexer.isIdle() && ix.context.Err() == nil && ix.mayConsolidate(); {
 		pinned := ix.files.pinFiles()
 		o.mutex.Lock()
-		merge := o.index.PlanConsolidation(ix.indexer.Pressure.IsPaging())
+		merge := o.index.PlanConsolidation()
 		o.mutex.Unlock()
 		if merge == nil {
 			pinned.release()
