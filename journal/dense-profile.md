@@ -64,3 +64,36 @@ its postings in each segment. Overlapping those reads, which is done already, hi
 4. **Warm a switch by dictionaries.** They are contiguous, so the target's can be read sequentially before a cutover, and the rollback target's kept.
 
 The workers' share of the memory is only page cache between builds. Lending it to the index cache needs no format, but each build would then start by evicting.
+
+## A later measurement
+
+The same corpus and memory, with 6,000 reads and 100 MB a second for each node, `--warm-up 40s --serve 20s`, and seeds 5501 to 5503. Other programs shared the disk. These runs checked every promise but the comparison with the reference search.
+
+| Three alternating pairs | Before | Copies of segments paced |
+| --- | --- | --- |
+| Query p99 of the worst 10 s, ms | 380; 478; 187 | 103; 156; **2,107**, with 32 refusals |
+| The same for the largest organization | 764; 763; 247 | 151; 297; **2,215** |
+| Build, s | 23; 24; 16 | 13; 19; 32 |
+| Workers' bytes over the text files | 1.08; 1.03; 1.03 | 1.18; 1.09; 1.47 |
+| Sync p99 of a probe in the build, ms | 71; 100; 6 | 3; 85; 833 |
+
+A merge, a table of statistics and a peer each read whole segments as fast as the disk allowed. 40 MiB take 400 ms of this one, which is as long as the spikes that had no known cause. On a paging node those reads now count against the disk's budget.
+The disk's other users varied more than the versions do. At a similar sync time, the paced runs have about half the p99, which three pairs do not prove. The cost is that workers read more, probably for units whose copy was late.
+**The largest organization's guard is still not kept,** and the reads are as before: 33 to 61 a query while serving, 53 to 92 just after a switch, and 82 to 97 in a build.
+
+I counted the cache's misses by stack, in the 10 s after one cutover:
+
+| Part of a segment | Share of the misses |
+| --- | --- |
+| The start of a term's postings | 34% |
+| Positions | 33% |
+| Dictionary | 11% |
+| Records and identities of documents | 13% |
+
+So one dictionary with counts would remove under half of them, and the aim of 15 needs fewer segments too. A cold paragraph of 50 terms in 28 segments makes about 3,000 reads, or half a second of this disk, which I take for the spike after one rollback.
+Every switch is also followed by an audit that reads the documents' identities one block at a time, which was 6% of the misses in those seconds.
+
+**Consolidating sooner did not work.** It is the commit "Consolidate segments sooner on a paging node", in which a lookup pays for 64 KiB in place of 1. In one run, with longer phases and without the pacing, the 30 s after the cutover
+had 82 reads a query, since each merged segment starts cold, and the kernel killed four workers for lack of memory. Later phases had 47 and 54, which is no gain.
+
+The page reserve for the next build needs a cache of over 256 MiB, so these nodes never had one. Its cost on a large paging node was not measured.

@@ -55,3 +55,54 @@ A node runs only one task of 24 MiB at a time, so I infer that a follower had fa
 
 - The JSON library takes 4.5% of a load, and reads each body twice. A prototype that unescapes bodies itself saved 3 s a GB, but repeats the library's validation.
 - Under the full live load on 100 machines, a router took 0.5 cores. JSON was 7% of that, zstd 7%, `net/http` outside the handlers 12%, and system calls 20%. Halving the first and the third would free 0.05 of a machine's 8 cores (estimate).
+
+## Most batches were cut short
+
+At full size the workers still took 36 ns a byte, three times the cost of indexing once. I logged every round, task and merge of 3 nodes that loaded 1.9 GB of 22 organizations on 4 busy cores, with 24 requests in flight.
+The changes were added in this order, and each row is one run. The index has 2,070 MB on all replicas.
+
+| Change | Text in the leaders' rounds of 12 MiB or more, MB | Text that followers indexed again | Merged | Copied out of files with dead segments |
+| --- | --- | --- | --- | --- |
+| None | 653 | 737 | 498 | 325 |
+| Followers wait up to four times as long for a round that nobody searches, and count what they have copied. The leader's batch is full last. Large tasks run in parallel, and a batch may last a minute. | 502 | **40** | 677 | 388 |
+| A load ends after 2.5 s without a record, in place of 0.5 | 511 | 67 | 786 | 314 |
+| **Writing segments no longer ends the batches** | **1,407** | 6 | **124** | **11** |
+
+The last cause was a defect: each pass that wrote segments checked the busy organizations for an erasure, through a function that also scheduled their rounds. I had first blamed replicas that fill their batches at different
+records, and then the test for a load's end, since the cuts fell on the maintenance's ticks. Neither of those two changes showed a gain by itself, and the last was not measured without them.
+Since no merge follows, a load's round now orders its documents by audience. Its effect on searches was not measured.
+
+Three alternating pairs on a quiet machine, with 2.7 GB on 3 nodes and 24 cores. CPU time and bytes include the 6 to 8 s after the load.
+
+| | Before | After |
+| --- | --- | --- |
+| 22 organizations, s until the last acknowledgment | 15.0; 12.7; 12.8 | 9.4; 8.8; 9.5 |
+| The same with another seed | 15.5; 14.4; 15.0 | 11.6; 12.9; 9.5 |
+| One organization, which splits | 20.2; 19.5; 18.3 | 17.5; 16.7; 17.3 |
+| CPU-seconds a GB, for the first row | 99; 71; 72 | 74; 75; 75 |
+| Bytes written for each | 4.0; 3.8; 3.9 | 3.8; 3.9; 3.8 |
+
+**So a short load on idle cores is faster, but no cheaper,** and the aims of 50 CPU-seconds and 3.5 bytes are missed. It has few merges to save, and it now keeps more cores busy, which share their hardware threads.
+The log, the texts and the index alone are 3.5 bytes, and the routers take 23 s a GB. More text is unindexed at the last acknowledgment, for up to 3 s.
+On 100 machines, the first 260 GB took 4,800 CPU-seconds of workers in place of 7,100, and wrote 1,260 GB in place of 1,410. Those are single runs on other hosts, with many other changes between them, and the later one was slower.
+
+## Where a load at full size spends its bytes
+
+These are the nodes' counters in [one run](full-size-witnesses.md), which wrote 2,870 GB for 338 GB of text.
+
+| | First 60 s | The other 142 s |
+| --- | --- | --- |
+| Text, GB | 190 | 148 |
+| Written, GB | 1,010 | 1,860 |
+| Of it segments that moves copied | 54 | 375 |
+| Mean disk, MB/s | 168, and 200 from 20 s on | 131 |
+
+- **Cores are idle at first because the disks are near their limit** of 180 to 270 MB/s. A copyset then takes about 100 MB/s of text.
+- **Later most copysets have no work.** In [the next run](full-size-one-round.md), the last tenth took 100 s. A few copysets wrote 130 to 220 MB/s, much of it for moves, or lost 3 to 4 cores to their hosts.
+  An organization's requests go to all its partitions, so the slowest sets the rate of each. That is the 25 MB/s of a partition, since one organization loads at 155 MB/s on a quiet copyset.
+- **Moves cost an estimated 40% of the bytes:** about 1,500 of them copied as much as the final index, with its texts, and their sources then collected their text files.
+
+The loader was left as it is. It gives each shard of organizations its share of the requests in flight, so small ones end first. Holding those back would move less data ([0.42 of it in place of 0.57](expected-load.md#the-model), modelled),
+but the largest organization starts on one copyset, and every disk would wait for that. Only a run at full size can compare the two.
+
+An organization that is being searched still has every record indexed at once, and merged by each replica.

@@ -66,3 +66,20 @@ the same constant gives 430 cores. That is optimistic, because each search then 
 2. **The slowest node** decides when a generation is ready, because every reachable replica must be within 2 s of its log at once.
 3. **The limit of 100,000 partitions** is close: 60 TB needs about 70,000 at the default size. That many have run only on
    [simulated nodes](coordination.md#the-limit-of-partitions), where the gate's coordination took 1.5 s and a rollback 1.3 s.
+
+## The model after 100 machines
+
+These are the sources of [the plan for 6 TB](../docs/sizing.md#900-million-documents-and-6-tb). **All results are extrapolations,** by a factor of 18 for cores and of 90 for disk reads.
+
+| Quantity | Source | Arithmetic |
+| --- | --- | --- |
+| A search of a partition | [1.1 ms plus 0.165 for each GB](expected-load.md), fitted up to 5 GB | 3.1 ms at 12 GB, the mean size under a limit of 16 GiB |
+| Searches a query, by Zipf's law | Organization `k` of 40,000 has 540/k GB and sends 0.09/k of the queries | 6.6 in the 45 split organizations, and 0.6 of 1.3 ms in the others: 21 ms, or 1,270 cores |
+| Routers, network and writes | 2.3 cores on each of 100 machines | 230 cores. More calls for each query are in the cost of a search. |
+| Machines | The measured ones had 4.6 busy cores, and needed the rest for a build | 1,500 / 4.6 = 330. With small organizations, 230 + 60,000 × 1.2 ms is 300 cores, and paging adds an assumed 30. |
+| Reads with small organizations | [33 to 61 a query, and up to 100](dense-profile.md#a-later-measurement) | Times 600 queries a second on a machine |
+| The disk to provide | 6,000 reads and 100 MB a second were not quite enough for 25 queries a second | Times 24. A cgroup's limit is burstier than a disk. |
+| Reads if large organizations page | About 4.5 for each segment, from an estimated 10 segments a query in that run | The mean query's organization has 80 GB, or 210 segments of 128 MiB: 950 reads. Skewed terms would hit the cache more often. |
+| Reads with resident indexes | At most one text for each of 10 hits | 182 queries a second on a machine |
+| Bulk load | 338 GB in 202 and 251 s; a third run had not ended after 440 | More machines shorten only the first minute, since [the largest organizations end last](load-rounds.md#where-a-load-at-full-size-spends-its-bytes). |
+| Rebuild | 5.4 MB/s a core at the full load | 800 and 2,640 cores. With 32 GiB the texts come from the disk, at about 20 MB/s. |
