@@ -142,3 +142,9 @@ For the other organizations, 80 and 100% of a node's mean in place of 60 saved 0
 - The nodes of busy partitions hold as much data as the others. By arithmetic, 15% more on the idlest nodes would relieve them by only 0.13 cores.
 - Of several new copysets, the planner fills one before it starts on the next.
 - Searches still wait while a split divides the catalog, and partitions of 10 GB will lengthen that.
+
+## A move that edits enabled
+
+`TestBusyClusterMovesLittleAndNothingInABuild` drew its edits in the order of a map, and failed 42 of 100 runs once the second organization had readers.
+In 6, edits of 0.5% let a partition of 64 MiB move between two light nodes to reduce their peers, since only that kind of move had no margin at rest. With the margin, 245 such runs passed. Narrower limits alone left 6 of 210 failing.
+The other 36 counted exactly six moves to three new nodes, although other voters may follow. The test now checks the targets, and draws its edits in a fixed order.

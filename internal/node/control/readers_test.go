@@ -222,8 +222,8 @@ func TestBusyClusterMovesLittleAndNothingInABuild(t *testing.T) {
 	model.growthBytes = nil
 	loads, random := model.computeSearchLoads(), rand.New(rand.NewPCG(1, 0))
 	for _, meanLoad := range []float64{0, 3} {
-		for id, byteCount := range model.textBytes {
-			model.textBytes[id] = byteCount + random.Uint64N(byteCount/200+1)
+		for _, id := range slices.Sorted(maps.Keys(model.textBytes)) {
+			model.textBytes[id] += random.Uint64N(model.textBytes[id]/200 + 1)
 		}
 		model.applySearchLoad(loads, meanLoad)
 		require.Zero(t, model.moveCount, "edits moved a replica at meanLoad=%g", meanLoad)
@@ -251,5 +251,21 @@ func TestBusyClusterMovesLittleAndNothingInABuild(t *testing.T) {
 	model.addNodes(3)
 	model.m.Configuration.Generations[1].Ready, model.moveCount = false, 0
 	model.runRound()
-	require.Equal(t, 3*DefaultMovesPerNode, model.moveCount)
+	incomingCounts, suppliers := map[uint64]int{}, map[uint64]bool{}
+	isToNewNode := func(move *pb.ReplicaMove) bool { return move.TargetNodeId > 100 }
+	for _, partition := range model.m.Partitions {
+		for _, move := range partition.Placement.Moves {
+			if isToNewNode(move) {
+				incomingCounts[move.TargetNodeId]++
+				suppliers[move.SourceNodeId] = true
+			}
+		}
+	}
+	require.Equal(t, map[uint64]int{101: DefaultMovesPerNode, 102: DefaultMovesPerNode, 103: DefaultMovesPerNode}, incomingCounts)
+	// The other voters of a partition may follow, and a node that gives up a large partition may fall far below the mean itself.
+	for _, partition := range model.m.Partitions {
+		moves := partition.Placement.Moves
+		require.True(t, len(moves) == 0 || slices.ContainsFunc(moves, func(move *pb.ReplicaMove) bool { return isToNewNode(move) || suppliers[move.TargetNodeId] }),
+			"partition %d moves in a build: %v", partition.Id, moves)
+	}
 }

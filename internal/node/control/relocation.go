@@ -103,6 +103,14 @@ func (g *plannedGroup) measureCopyset(voters []*plannedNode) (sharedCount int, c
 	return sharedCount, cohesion
 }
 
+// isMarginal reports whether the first of moves would worsen the balance of data if its nodes' weights changed by weightMargin.
+// Edits alone could then enable it in a settled layout.
+func (p *planner) isMarginal(moves []plannedMove) bool {
+	l, source := p.limits, moves[0].source
+	sourceWeight, targetWeight := dataCriterion.computeLoadAfter(moves, source), dataCriterion.computeLoadAfter(moves, moves[0].target)
+	return l.weightMargin > 0 && source.weight-targetWeight < l.weightMargin && (sourceWeight < l.minWeight+l.weightMargin || targetWeight > l.maxWeight-l.weightMargin)
+}
+
 // evaluateMoves judges copysets and organizations by the group of the first move.
 func (p *planner) evaluateMoves(moves []plannedMove) (result relocation) {
 	group, source, target := moves[0].group, moves[0].source, moves[0].target
@@ -125,7 +133,7 @@ func (p *planner) evaluateMoves(moves []plannedMove) (result relocation) {
 	case weightGain > 0 && p.isUneven(source, target) && source.weight-dataCriterion.computeLoadAfter(moves, target) >= minPartitionWeight/2:
 		result.reason = dataReason
 	case p.limits.isBuilding || p.limits.isBusy || weightGain < 0 || float64(target.weight) >= p.getMeanWeight(source) && target.weight+group.weight > p.limits.maxWeight:
-	case sharedCount > previousSharedCount && len(source.sharedCounts) > p.limits.maxPeerCount:
+	case sharedCount > previousSharedCount && len(source.sharedCounts) > p.limits.maxPeerCount && !p.isMarginal(moves):
 		result.reason = peerReason
 	}
 	orgGain := 0 // The decrease of the number of nodes that hold the organization.
