@@ -60,6 +60,15 @@ The mark cannot depend on the query: the new text is unknown, and the old one mu
 | Refusals by nodes leave an organization 4 requests for each core of a router, until that router sees it flood. | 32 requests after three refusals, in place of 2 | Several floods at once keep those too, within the common limit. |
 
 Raising the first limiter's share was rejected on paper. It follows the *admitted* rate, so each rise admits the backlog, looks like a flood, and is undone.
-Neither change has been measured at full size. Two alternating pairs of `bench overload --scenarios edits,queries` on four shared cores were too noisy to show a cost: the revocation p99 under edits was 8.0 and 0.9 s before, and 1.4 and 1.9 s after.
+Neither change has been measured at full size. These are both together under floods, in `bench overload --scenarios edits,queries --duration 8s --documents 5000` on 8 cores of an idle machine.
+
+| Three alternating runs | Before | After |
+| --- | --- | --- |
+| Edits: revocation p99, ms | 810; 650; 763 | 560; 635; 536 |
+| Edits served a second | 924; 1,008; 987 | 879; 815; 987 |
+| Queries: revocation p99, ms | 356; 314; 291 | 236; 240; 251 |
+| Queries served a second | 6,742; 6,820; 6,684 | 6,644; 6,050; 6,886 |
+
+Revocations were no slower, and a flood of edits may be served a tenth less. On four shared cores, the same comparison was only noise, with revocation p99s of 0.9 to 8.0 s.
 
 One edit seemed to take 5.6 s to become visible, during such a burst. The probe counts any stale answer without its document as a delay, so a document that a later, refused put had hidden would explain it. That was not verified.
