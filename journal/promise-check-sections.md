@@ -12,7 +12,7 @@ A model that wrote none of this read the code, tried to read sections through th
 
 | Attempt | Size | Result |
 | --- | --- | --- |
-| Equal requests before and after a user's unreadable sections are replaced or removed. They have every search option, two pages, explanations, similar documents and `GET`. The texts have HTML, identifiers, CJK, terms at the length limit, and over 128 neighbors of a typo. | Three users, four schemes, and 830 requests on each of a whole and a split organization of 300 documents | All 10,000 pairs were equal. With `match-unreadable-sections`, about half differ. |
+| Equal requests before and after a user's unreadable sections are replaced or removed. They have every search option, two pages, explanations, similar documents and `GET`. The texts have HTML, identifiers, CJK, terms at the length limit, and over 128 neighbors of a typo. | Three users, four schemes, and 830 to 3,600 requests on each of two whole and two split organizations of 60 to 1,500 documents | All 49,500 pairs were equal. With `match-unreadable-sections`, about half differ. |
 | The same on 24,000 documents with a table, whose statistics a cursor fixes | 900 searches | Equal, but for the second row below |
 | 36 orders of texts, ACLs and deletes, read with a bound token after each write. Then restrictions, repairs, withheld lines, and text that moves from the body to a section, read with four kinds of `search` token. Seven kinds of token send 25 requests, among them the feed, `compare`, `analyze`, the query sample and conflicting writes. | 6,934 checks | No word of a section appeared. Only `write` and `admin` tokens saw its name. |
 | Those documents after a restart, a restore of a backup, a restore of an export, and the replacement of every replica by a snapshot | 8,772 checks | The same |
@@ -26,6 +26,7 @@ Two differences looked like leaks:
 | On 24,000 documents, 4 to 12% of the answers had other scores. | Rewriting the corpus had replaced the table, whose frequencies are estimates. With a cursor's statistics, no score differed. |
 | Three answers with `facet_sample` were exact in one corpus and estimated in the other. | One of these queries alternates in the same way on unchanged data, probably by replica. On two corpora of 6,000 documents, all estimates were equal. |
 
+No corpus was large enough for a scan on several cores. With such scans forced, the engine's tests of sections and fields passed under the race detector.
 Times were not measured. [The docs](../docs/sections.md#searching) admit that they can reveal a word.
 
 ## The recorded history
@@ -50,9 +51,10 @@ Five runs at a time shared six cores of a busy machine. The last digit of a seed
 | --- | --- | --- |
 | 796e3f41, without sections | 410 to 419 | 410 failed: the crash. 8 violations of time bounds in 410, 411, 412 and 414 |
 | 4b682b64 | 420 to 429 | 422 failed: two errors of the checker. 11 violations of time bounds in 421, 423, 424, 427, 428 and 429 |
+| 7f39e7cc | 430 to 439 | All passed. 10 violations of time bounds in 430, 431, 432, 434 and 437 |
 
 In 422, the previous release refused `sections` with 400, and the checker's exact statistics lacked the new documents. That record's scores pass with them, and a further upgrade passed.
-The late answers were 503s of the feed, splits, a cutover and token revocations, and two rollbacks of 12 s. All were within 19 s, and most are [known](../docs/known-issues.md).
+The late answers were 503s of the feed, splits, a cutover and token revocations, and two rollbacks of 12 s. One page of the feed took 30 s, the others at most 22, and most are [known](../docs/known-issues.md).
 One is new and open: in 423, a write got 503 at once, because its router did not learn of a split. That partition had split 2 s after its own creation, and a node had just restarted.
 
 ## The gate
@@ -77,4 +79,6 @@ It is weaker than before in one way, which the guarantees state: it misses bytes
 | The layout settles after a bulk load, 30 to 150 s | Weaker, and not restored: the model takes 124 s, since readers are now copied before a surge. |
 | The busiest node of a grown cluster, 1.7 to 1.25 | Not comparable: it now counts cores, with a constant part, in place of searched bytes. |
 | Batches of edits and of loads, dependencies of pages, the coordinator's model, the simulation | As strict or stricter. Two limits of a load's batches have changed with the product. |
+| `TestUnreadableSectionsChangeNoAnswerFromATable` | Stricter: each corpus now gets a table of its own. |
+| `erasures_keep_replacement_from_completing`, `feeder_never_sends_ticket_under_1_mib` | Stricter by reading, and not run |
 | The test that busy nodes make a search ask the home partition first | Deleted with its mechanism |
