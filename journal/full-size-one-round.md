@@ -58,3 +58,63 @@ I suspected that machines with consecutive numbers share a host, which would hav
 ## A third question
 
 Does the load finish with [the corrections for a late organization](late-loads.md), and does the full load hold once the second largest organization has readers too?
+
+## The third run held the full load, except for the largest organization
+
+One run at 19a47354, with seed 626257094 and default settings, for 308 core-hours. **No promise was violated in 1,190 million checks,** also with the faults below.
+The hosts were quiet: the mean machine lost 0.3 cores, against 0.7 in both builds above. So the comparison flatters this run, by an unknown amount.
+
+**At the full load, the query p99 was at most 129 ms in every 10 s, from the warm-up to a minute after the drop. The largest organization's reached 163 in the build and 244 after the cutover,** so there is still no rebuild rate.
+A second job at three quarters of the load kept every guard, at 6.1 MB/s per core. The traffic began with 12 s at half of the load, which hides the [cold first second](cold-starts.md).
+
+| | Full load | In the build | 38 s after the cutover | The minute after the drop | A build at three quarters |
+| --- | --- | --- | --- | --- | --- |
+| Query p50; p99, ms | 10; 44 | 19; 98 | 11; 79 | 10; 52 | 15; 78 |
+| The largest organization | 16; 57 | 44; 145 | 27; 170 | 21; 74 | 31; 117 |
+| Worst 10 s: all; the largest | 44; 60 | 111; **163** | 129; **244** | 57; 78 | 90; 137 |
+| **Limit:** one plain round trip | 3; 24 | 7; 47 | 3; 24 | 3; 18 | 5; 51 |
+| Revocation p99, ms | 72 | 153 | 92 | 70 | 167 |
+| The largest organization's rounds; calls; witnesses; ms in searches | 1.03; 4.3; 7.0; 7.2 | 1.04; 4.7; 7.4; 10.8 | 1.04; 4.5; 7.4; 12.0 | 1.03; 4.3; 7.1; 10.3 | 1.03; 4.5; 7.6; 14.3 |
+| Busiest node's search time over the mean | 1.7 | 1.9 | 1.7 | 1.6 | 1.8 |
+| Mean cores: node; workers; router; sending | 2.4; 0.2; 0.6; 1.2 | 3.1; 1.0; 0.6; 1.6 | 3.2; 0.1; 0.6; 1.2 | 2.9; 0.1; 0.6; 1.1 | 3.0; 1.0; 0.5; 1.4 |
+
+Eleven requests of the first job's 12 million were stale or refused. The benchmark's verdict aligns its windows with the whole job, and has 113 and 203 ms. I marked the later faults too early, at the end of the first job.
+From there on the benchmark did not wait for every router after a switch.
+
+| | Bulk load | Build and cutover at the full load | At three quarters |
+| --- | --- | --- | --- |
+| Took | 209 s, and 221 until it had settled with 34 readers | 42.8 + 2.4 s, and 26.8 for the last replica | 45.2 + 1.5 s, and 22.5 |
+| MB/s per core: with the last replica; without | | 5.9, raw; 9.3 | **6.1**; 9.0 |
+| **Limit:** the mean machine's new files at 250 MB/s | 34 s | 19 s | 18 s |
+| Times the limit, until the cutover | 6.2 | 2.4 | 2.6 |
+| Half of the machines had finished; 90%; the last | 120; 191; 209 s | 34; 38; 56 s | 28; 33; 60 s |
+| Long tail; last over median | 18 s; 1.7 | 19 s; 1.7 | 28 s; 2.1 |
+| Until 90%, cores computing: node; workers; router | 1.5; 0.6; 0.5 | 3.1; 1.1; 0.6 | 3.1; 1.3; 0.5 |
+| Sending; idle for the disk; otherwise idle; stolen | 0.7; 0.1; 4.6; 0.2 | 1.6; 0.1; 1.2; 0.3 | 1.6; 0.1; 1.2; 0.3 |
+| MB/s of a machine: sent; written | 63; 136 | 106; 139 | 119; 155 |
+| Rollback; second cutover | | 0.2; 1.3 s | 0.2; 1.3 s |
+| Why the last were last | The last lost 2.4 cores, and its copyset nearly ran out of disk again. | The same machine lost 2.4 cores. It finished its scans 11 s after the cutover, and one audit then took 15 s. | It and another lost 1.9 and 3.5 cores. |
+
+Before "create", each node had [prepared the memory of its build](build-cost.md), for an estimated 9 to 12 core-seconds. The rates omit that.
+
+### Faults
+
+In a third job at the full load, one machine was destroyed about 12 s into the build, and another at the gate. Then a zone of 32 machines was cut off for 30 s.
+
+| | Query p99 in the worst 10 s: all; the largest organization | Stale, refused or failed |
+| --- | --- | --- |
+| The build, which took 53 s | 210; 607 ms | 0.001% |
+| The switches, and the serving between them | 152; 344 ms | 0.001% |
+| Without the zone | 2.3; 1.3 s | 1 to 2.7% |
+| 4 to 24 s after it had returned | 352; 1,020 ms | 0.04% |
+
+The cut left the second machine's partitions without a majority, and one edit took 12.6 s to become visible. **The guards were not back within 10 s:** the cut had removed a third of the readers, which were being copied again when the run ended.
+That build also ran beside the costlier scheme, so its p99 is not the fault's alone.
+
+## What stands in the way
+
+1. **The largest organization after a cutover.** Its slowest queries waited 65 ms in its nodes' queues. A new generation is not consolidated, and its scheme costs more: 12 ms a query against 7.
+2. **The same in a build, by 13 ms.** Its mean query spends 10 ms waiting for the first answer's threshold, and 6 for a hedged call. [Fewer workers](round-trip-causes.md) would gain about an eighth, and lengthen the build.
+3. **One slow machine sets the rate.** 90% had finished after 38 s, which with the gate would be 10.4 MB/s per core. An audit that yields to requests then adds as much as its late scans.
+4. **The mean build takes 34 s, where 15 MB/s per core allow 28 with the gate.** Readers add about 30% to its bytes (computed), and it has 2.1 cores beside serving and the idle one.
+5. **A zone that is cut off for 30 s loses its readers,** and the other replicas are then saturated. I did not examine the rule that removes them.
