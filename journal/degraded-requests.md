@@ -43,14 +43,14 @@ So an edit still meets seven throttles. Two apply only to texts of over 128 KiB,
 
 At the full load on 100 machines (fd18165e), 15,000 edits and 6,700 queries were refused, and 123,000 answers were stale. The causes are inferred from the nodes' counters and the routers' logs of slow searches.
 
-**Nodes refused edits at an ordinary rate.** Two voters of one partition of the largest organization (node93 to 95) lost 3 to 5 cores to their hosts. That lengthened each commit, and 192 concurrent edits then carry
+**Nodes refused edits at an ordinary rate.** Two voters of one partition of the largest organization lost 3 to 5 cores to their hosts. That lengthened each commit, and 192 concurrent edits then carry
 less than the partition's roughly 700 a second from a latency of 0.3 s. The other refusals were mostly on the saturated voters of the second largest organization. The report has no counts for further organizations, which keep a quarter of a node's limit.
 
 **Routers doubled the refusals.** One refusal by a node cut the organization's limit on that router to 0.9 times its running requests, as far as 2, for all of its partitions. Each answer restored 0.1.
 The largest organization needs about 4 searches and 2 edits on each router while all is well. Routers refused 7,800 edits against the nodes' 7,000, and 5,400 queries against 1,350.
 The wait for a batch played no part: the common limit of edits falls only at 150 ms, and never below 192, against about 15 in flight.
 
-**Stale answers followed the refusals.** Each of the five bursts of refusals on node93 to 95 came with 5,000 or more stale answers a second, for 1 to 7 s. The largest organization's slow searches almost never waited for an index.
+**Stale answers followed the refusals.** Each of the five bursts of refusals on that copyset came with 5,000 or more stale answers a second, for 1 to 7 s. The largest organization's slow searches almost never waited for an index.
 A refused put with a new ACL [hides its document](awaited-text.md) until the retry. If everybody may read it, that one document makes 7,300 answers a second stale.
 The mark cannot depend on the query: the new text is unknown, and the old one must not show. So the fix is to refuse less.
 

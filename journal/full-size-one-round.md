@@ -108,7 +108,7 @@ In a third job at the full load, one machine was destroyed about 12 s into the b
 | Without the zone | 2.3; 1.3 s | 1 to 2.7% |
 | 4 to 24 s after it had returned | 352; 1,020 ms | 0.04% |
 
-The cut left the second machine's partitions without a majority, and one edit took 12.6 s to become visible. **The guards were not back within 10 s:** the cut had removed a third of the readers, which were being copied again when the run ended.
+The cut left the second machine's partitions without a majority, and one edit took 12.6 s to become visible. **The guards were not back within 10 s:** the cut had removed a third of the readers, and 32 moves were running when the run ended.
 That build also ran beside the costlier scheme, so its p99 is not the fault's alone.
 
 ## What stands in the way
