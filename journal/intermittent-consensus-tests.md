@@ -15,6 +15,12 @@ Whole packages, with three to eleven copies on 4 cores, showed no failure before
 | `node` | 6 | 2 | 21 | 5 |
 | `changelog` | 15 | 6 | 24 | 8 |
 
+## A redacted replica diverged during its restore
+
+`TestRedactedReplicaKeepsItsVoteAndContinuesOnlyFromASnapshot` failed once in CI, and then in 4 of 720 runs with the race detector. The product was wrong. A restore ends the redaction before the group has replaced its digests,
+and in between the replica compared those of its redacted state. It then refused reads until it equaled a majority again. It now exchanges no digest until they are replaced.
+The test sends a digest at that instant. It failed in 5 of 5 runs without the fix, and passed 1,600 with it.
+
 ## Not reproduced
 
 `node.TestRecoverEndsWaitForLostVoter` once failed after 73 s, with the race detector on starved cores. Its output was lost, and its cause is unknown.

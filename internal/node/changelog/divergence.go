@@ -24,6 +24,8 @@ type digestExchange struct {
 	machine    DigestingStateMachine
 	checker    divergence.Checker
 	isOutvoted bool
+	// isReplacingRedactedState covers the part of a restore in which the state is no longer redacted, but checker still has its digests.
+	isReplacingRedactedState bool
 	// awaitedRequestIndex is the last index for which the awaited members were asked.
 	awaitedRequestIndex uint64
 	// announcedIndex is the greatest argument of announceConfirmation.
@@ -44,6 +46,7 @@ func (d *digestExchange) loadDigest(appliedIndex uint64) (resetDigests func()) {
 	}
 	return func() {
 		d.checker.ResetDigests(appliedIndex, digest)
+		d.isReplacingRedactedState = false
 		d.group.state.Diverged = d.group.state.Diverged || wasDiverged
 		d.notifyStateMachine()
 	}
@@ -62,10 +65,14 @@ func (d *digestExchange) recordDigests(entries []Entry) {
 	d.updateVerdict()
 }
 
+func (d *digestExchange) hasRedactedDigests() bool {
+	return d.isReplacingRedactedState || d.group.redaction.isActive()
+}
+
 // describeDigest returns nil for a redacted state, which is compared with no other. It does so too until all voters have stored this
 // copy's incarnation: an earlier copy of the disk may still be a witness or a reader, and its bounds do not cover what this one confirms.
 func (d *digestExchange) describeDigest(recipient memberID, requestedIndex uint64) *pb.RaftDigest {
-	if d.group.redaction.isActive() || d.group.freshness.isAwaitingPeers() {
+	if d.hasRedactedDigests() || d.group.freshness.isAwaitingPeers() {
 		return nil
 	}
 	digest := d.checker.DescribeDigest(recipient, requestedIndex)
@@ -120,7 +127,7 @@ func (d *digestExchange) requestAllDigests() {
 }
 
 func (d *digestExchange) receiveDigest(sender memberID, message *pb.RaftMessage) {
-	if message.Digest == nil || d.group.redaction.isActive() {
+	if message.Digest == nil || d.hasRedactedDigests() {
 		return
 	}
 	isReplyDue := d.checker.ReceiveDigest(sender, message.Digest)

@@ -34,6 +34,8 @@ type testMachine struct {
 	isDamaged atomic.Bool
 	// isInterrupting makes each new snapshot end its transfer.
 	isInterrupting atomic.Bool
+	// onRestore is called by Restore, once the state no longer counts as redacted.
+	onRestore atomic.Pointer[func()]
 
 	mutex        sync.Mutex
 	appliedIndex uint64
@@ -164,6 +166,9 @@ func (m *testMachine) Restore(index uint64, r io.Reader) error {
 	m.restoreCount, m.isSplitTaken = m.restoreCount+1, false
 	m.mutex.Unlock()
 	m.redactedIndex.Store(0)
+	if onRestore := m.onRestore.Load(); onRestore != nil {
+		(*onRestore)()
+	}
 	values, err := readValues(r)
 	return errors.Join(err, m.replaceState(index, values[:len(values)/2]), m.replaceState(index, values))
 }

@@ -98,13 +98,17 @@ func TestRedactedReplicaKeepsItsVoteAndContinuesOnlyFromASnapshot(t *testing.T) 
 
 	withholdsCommit.Store(false)
 	c.waitUntil("nodeC applies the end of its log", func() bool { return redacted.GetStatus().AppliedIndex == secretIndex.Load() })
-	var sentDigest *pb.RaftDigest
+	var sentDigest atomic.Pointer[pb.RaftDigest]
 	peer := c.getHost(nodeB).GetGroup(1).memberID
-	redacted.update(func() {
-		redacted.digests.receiveDigest(peer, &pb.RaftMessage{Digest: &pb.RaftDigest{AppliedIndex: secretIndex.Load()}})
-		sentDigest = redacted.digests.describeDigest(peer, 0)
-	})
-	require.Nil(t, sentDigest)
+	exchangeDigests := func() {
+		redacted.update(func() {
+			redacted.digests.receiveDigest(peer, &pb.RaftMessage{Digest: &pb.RaftDigest{AppliedIndex: secretIndex.Load()}})
+			sentDigest.CompareAndSwap(nil, redacted.digests.describeDigest(peer, 0))
+		})
+	}
+	exchangeDigests()
+	require.Nil(t, sentDigest.Load())
+	machine.onRestore.Store(&exchangeDigests)
 	values = c.requireValues(1, values, nodeA, nodeB)
 	c.stopNode(nodeA)
 	c.network.filterMessage.Store(nil)
@@ -114,6 +118,7 @@ func TestRedactedReplicaKeepsItsVoteAndContinuesOnlyFromASnapshot(t *testing.T) 
 	c.requireValues(1, append(values, c.appendValues(1, 1, 0)...), nodeB, nodeC)
 	require.Positive(t, machine.getRestoreCount())
 	require.False(t, machine.wasDiverged.Load())
+	require.Nil(t, sentDigest.Load(), "a digest of the redacted state was sent during the restore")
 }
 
 func TestLeaderThatMissedCommitSendsSnapshotToRedactedReplica(t *testing.T) {

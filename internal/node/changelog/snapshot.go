@@ -340,6 +340,7 @@ func (s *snapshotTransfers) restoreSnapshot(snapshot *incomingSnapshot) error {
 		return nil
 	}
 	index := snapshot.header.LastIndex
+	g.update(func() { g.digests.isReplacingRedactedState = g.digests.hasRedactedDigests() })
 	if err := g.host.snapshotFiles.restoreSnapshotFile(snapshot.id, index, g.stateMachine.Restore); err != nil {
 		return err
 	}
